@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** Reads the batches that {@link BatchEncoder} writes, into reused buffers. Not thread-safe. */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array, so its positions are array indexes.
 public final class BatchDecoder {
+    private static final int MAX_PREFETCHED_BYTES = 256 << 10;
+
     private final List<ColumnDecoder> columnDecoders = new ArrayList<>();
+
+    @SuppressWarnings("unused")
+    private int prefetchedBits;
 
     /** Returns a batch that refers to {@code bytes} and is valid until the next call. */
     public Batch decodeBatch(byte[] bytes) {
+        prefetchedBits = ByteWords.prefetchRange(bytes, 0, Math.min(bytes.length, MAX_PREFETCHED_BYTES));
         return decodeLeadingColumns(bytes, Integer.MAX_VALUE);
     }
 

@@ -12,6 +12,7 @@ public final class ByteWords {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int BLOCK_BYTES = 4 * Long.BYTES;
 
     private ByteWords() {}
@@ -24,6 +25,18 @@ public final class ByteWords {
     /** Returns the {@code length} bytes from {@code offset}, padded with zeros. {@code length} is less than eight. */
     public static long readPartialWord(byte[] bytes, int offset, int length) {
         return readWord(bytes, offset) & ((1L << (Byte.SIZE * length)) - 1);
+    }
+
+    /**
+     * Loads a range into the CPU cache. This loop keeps many misses in flight, whereas one that works on each row stalls on
+     * almost every line. The caller must store the result, or the JIT would remove the loads.
+     */
+    public static int prefetchRange(byte[] bytes, int start, int end) {
+        int loadedBits = 0;
+        for (int offset = start; offset < end; offset += CACHE_LINE_BYTES) {
+            loadedBits |= bytes[offset];
+        }
+        return loadedBits;
     }
 
     /** Returns the signed big-endian integer of {@code length} bytes, from 1 to 8. */
@@ -40,7 +53,9 @@ public final class ByteWords {
             int start = offsets[rows[index]];
             int length = offsets[rows[index] + 1] - start;
             int last = start + length - Long.BYTES;
-            long hash = length < Long.BYTES ? readPartialWord(bytes, start, length) : hashHalfBlock(hashHalfBlock(0, bytes, start, last), bytes, start + BLOCK_BYTES / 2, last);
+            long hash = length < Long.BYTES
+                    ? readPartialWord(bytes, start, length)
+                    : hashHalfBlock(hashHalfBlock(0, bytes, start, last), bytes, start + BLOCK_BYTES / 2, last);
             if (length > BLOCK_BYTES) {
                 for (int offset = start + BLOCK_BYTES; offset < last - Long.BYTES; offset += BLOCK_BYTES / 2) {
                     hash = hashHalfBlock(hash, bytes, offset, last);
@@ -68,13 +83,16 @@ public final class ByteWords {
     }
 
     /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}, and faster if the ranges differ early. */
-    public static int compareRanges(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    public static int compareRanges(
+            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
         int length = Math.min(leftLength, rightLength);
         for (int offset = 0; offset < length; offset += Long.BYTES) {
             long difference = readWord(left, leftOffset + offset) ^ readWord(right, rightOffset + offset);
             if (difference != 0) {
                 int mismatch = offset + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
-                return mismatch < length ? Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch]) : leftLength - rightLength;
+                return mismatch < length
+                        ? Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch])
+                        : leftLength - rightLength;
             }
         }
         return leftLength - rightLength;

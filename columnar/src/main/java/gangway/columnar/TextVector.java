@@ -22,8 +22,7 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
     public boolean isRowEqual(int leftRow, TextVector other, int rightRow) {
         int length = getLength(leftRow);
         return length == other.getLength(rightRow)
-                && ByteWords.areRangesEqual(
-                        bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
+                && ByteWords.areRangesEqual(bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
     }
 
     /** Compares two rows by code point. */

@@ -136,7 +136,8 @@ final class StepPlanner {
                         ExpressionMemory.wrapOperator(
                                 expand.input()::getOutputTypes,
                                 Iterables.concat(expand.projections()),
-                                driver -> new TextSharingOperator(new ProjectOperator(expand.projections(), driver, consumer.createOperator(driver)))));
+                                driver -> new TextSharingOperator(new ProjectOperator(
+                                        expand.projections(), driver, consumer.createOperator(driver)))));
             case PlanNode.ProjectSet projectSet ->
                 addNode(
                         projectSet.input(),

@@ -17,7 +17,15 @@ public final class ComparisonLoops {
      * and {@code rightRows}, or {@code end}.
      */
     public static int findDifferentRow(
-            byte[] left, int[] leftOffsets, int[] leftRows, byte[] right, int[] rightOffsets, long[] rightRows, int[] indexes, int start, int end) {
+            byte[] left,
+            int[] leftOffsets,
+            int[] leftRows,
+            byte[] right,
+            int[] rightOffsets,
+            long[] rightRows,
+            int[] indexes,
+            int start,
+            int end) {
         int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
         for (int position = start; position < end; position++) {
             int index = indexes[position];
@@ -25,16 +33,21 @@ public final class ComparisonLoops {
             int leftStart = leftOffsets[leftRows[index]];
             int rightStart = rightOffsets[rightRow];
             int length = leftOffsets[leftRows[index] + 1] - leftStart;
-            if (length != rightOffsets[rightRow + 1] - rightStart) { return position;
+            if (length != rightOffsets[rightRow + 1] - rightStart) {
+                return position;
             }
-            if (length < maxLength && leftStart <= left.length - SHORT_RANGE_BYTES && rightStart <= right.length - SHORT_RANGE_BYTES) {
+            if (length < maxLength
+                    && leftStart <= left.length - SHORT_RANGE_BYTES
+                    && rightStart <= right.length - SHORT_RANGE_BYTES) {
                 long differences = 0;
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
                                     .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
-                                    .toLong() << part;
+                                    .toLong()
+                            << part;
                 }
-                if (Long.numberOfTrailingZeros(differences) < length) { return position;
+                if (Long.numberOfTrailingZeros(differences) < length) {
+                    return position;
                 }
             } else if (!Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length)) {
                 return position;

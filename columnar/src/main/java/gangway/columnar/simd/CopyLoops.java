@@ -17,14 +17,17 @@ public final class CopyLoops {
      * Copies row {@code rows[i]} of the source to {@code targetOffsets[i]} of {@code targets[i]}, in order. The bytes
      * after each copy may change.
      */
-    public static void scatterRows(byte[] source, int[] sourceOffsets, int[] rows, int count, byte[][] targets,  int[] targetOffsets) {
+    public static void scatterRows(
+            byte[] source, int[] sourceOffsets, int[] rows, int count, byte[][] targets, int[] targetOffsets) {
         int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
         for (int index = 0; index < count; index++) {
             int start = sourceOffsets[rows[index]];
             int length = sourceOffsets[rows[index] + 1] - start;
             byte[] target = targets[index];
             int end = targetOffsets[index];
-            if (length < maxLength && start <= source.length - SHORT_RANGE_BYTES && end <= target.length - SHORT_RANGE_BYTES) {
+            if (length < maxLength
+                    && start <= source.length - SHORT_RANGE_BYTES
+                    && end <= target.length - SHORT_RANGE_BYTES) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
                 }
@@ -48,13 +51,16 @@ public final class CopyLoops {
             int[] targetOffsets,
             int targetRow) {
         int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
-int end = targetOffsets[targetRow];
+        int end = targetOffsets[targetRow];
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
             int start = sourceOffsets[row];
             int length = sourceOffsets[row + 1] - start;
-            // The JIT does not inline a method with vector operations that it has already compiled, and a call costs more than the copy.
-            if (length < maxLength && start <= source.length - SHORT_RANGE_BYTES && end <= target.length - SHORT_RANGE_BYTES) {
+            // The JIT does not inline a method with vector operations that it has already compiled, and a call costs
+            // more than the copy.
+            if (length < maxLength
+                    && start <= source.length - SHORT_RANGE_BYTES
+                    && end <= target.length - SHORT_RANGE_BYTES) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
                 }
@@ -65,8 +71,6 @@ int end = targetOffsets[targetRow];
             targetOffsets[targetRow + index + 1] = end;
         }
     }
-
-    
 
     /**
      * Copies row {@code rows[i]} of the source to row {@code i} of the target. If no row is long, each copy takes

@@ -24,17 +24,22 @@ public final class SortLoops {
             LongVector ownKeys = LongVector.fromArray(LONGS, keys, index);
             LongVector ownIds = LongVector.fromArray(LONGS, runIds, index);
             LongVector zeros = LongVector.zero(LONGS);
-LongVector sums = zeros;
-            
+            LongVector sums = zeros;
+
             for (int distance = 1; distance < MAX_RUN_LENGTH; distance++) {
                 VectorMask<Long> hasLeft = ownIds.eq(LongVector.fromArray(LONGS, runIds, index - distance));
                 VectorMask<Long> hasRight = ownIds.eq(LongVector.fromArray(LONGS, runIds, index + distance));
                 if (!hasLeft.or(hasRight).anyTrue()) {
                     break;
                 }
-                VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance)).and(hasLeft);
-                VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance).lt(ownKeys).and(hasRight);
-                sums = zeros.blend(1, passesRight).sub(zeros.blend(1, passesLeft)).add(sums);
+                VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance))
+                        .and(hasLeft);
+                VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance)
+                        .lt(ownKeys)
+                        .and(hasRight);
+                sums = zeros.blend(1, passesRight)
+                        .sub(zeros.blend(1, passesLeft))
+                        .add(sums);
             }
             zeros.add(sums).intoArray(moves, index - MAX_RUN_LENGTH);
         }
@@ -65,6 +70,4 @@ LongVector sums = zeros;
             bitmap[index >>> 6] |= (difference | -difference) >>> 63 << index;
         }
     }
-
-    
 }

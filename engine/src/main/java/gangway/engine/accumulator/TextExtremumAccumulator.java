@@ -39,7 +39,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
     @Override
     public void growGroups(int groupCount) {
         ranges.growGroups(groupCount);
-images.growGroups(groupCount);
+        images.growGroups(groupCount);
     }
 
     @Override
@@ -64,7 +64,9 @@ images.growGroups(groupCount);
         long range = ranges.getValues()[group];
         int start = text.getStart(rowIndex);
         int length = text.getEnd(rowIndex) - start;
-        if (!hasEqualImage || sign * ByteWords.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range) > 0) {
+        if (!hasEqualImage
+                || sign * ByteWords.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range)
+                        > 0) {
             int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
             System.arraycopy(text.bytes(), start, bytes, offset, length);
             ranges.getValues()[group] = createRange(offset, length);
@@ -91,7 +93,7 @@ images.growGroups(groupCount);
     @Override
     public void clear() {
         ranges.clear();
-images.clear();
+        images.clear();
         usedByteCount = 0;
     }
 

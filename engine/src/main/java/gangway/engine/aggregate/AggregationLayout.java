@@ -90,7 +90,8 @@ public final class AggregationLayout {
                         && (isMergedByKey || partial.valueSets().size() <= 1)
                         && calls.stream()
                                 .filter(AggregateCall::collectsValues)
-                                .allMatch(call -> call.function().ignoresNulls() && call.filterColumn() == AggregateCall.NO_FILTER));
+                                .allMatch(call -> call.function().ignoresNulls()
+                                        && call.filterColumn() == AggregateCall.NO_FILTER));
     }
 
     /** Returns whether the memory of a table follows from its group count. */

@@ -172,9 +172,12 @@ final class GroupTable {
         }
         Batch rows = createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
         for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
-            List<Integer> arguments = layout.calls.get(set.callIndexes().getFirst()).argumentColumns();
+            List<Integer> arguments =
+                    layout.calls.get(set.callIndexes().getFirst()).argumentColumns();
             for (int index = 0; index < set.columns().size(); index++) {
-                rows.columns()[set.columns().get(index)] = index < set.getValueColumnCount() ? batch.getColumn(arguments.get(index)) : ConstantVectors.ONES;
+                rows.columns()[set.columns().get(index)] = index < set.getValueColumnCount()
+                        ? batch.getColumn(arguments.get(index))
+                        : ConstantVectors.ONES;
             }
         }
         return rows;

@@ -67,9 +67,11 @@ abstract class LocalAggregation implements Operator {
         boolean isRarelyRevisited = groupCount >= MIN_SAMPLED_GROUP_COUNT
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
-        boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
+        boolean isPartitioningCheaper = isMergeLocal()
+                && (isRarelyRevisited || groupCount > MAX_UNPARTITIONED_GROUP_COUNT)
+                && isPartitioningCheaper(table, batch.rowCount());
         boolean hasMemory = table.tryReserveMemory();
-        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
+        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && (isMergeExpected() || layout.hasStateInput))) {
             isBypassed = layout.canConvertRows(isMergeLocal())
                     && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             if (hasMemory && !isBypassed) {
@@ -90,8 +92,7 @@ abstract class LocalAggregation implements Operator {
      */
     private boolean isPartitioningCheaper(GroupTable groups, int rowCount) {
         int groupCount = groups.getGroupCount();
-        return groupCount > MAX_UNPARTITIONED_GROUP_COUNT
-                && tableRowCount < 3L * groupCount
+        return tableRowCount < 3L * groupCount
                 && rowCount >= Batch.MAX_ROW_COUNT / 4
                 && groups.countRowsBelow(groupCount - 2 * Batch.MAX_ROW_COUNT, rowCount) > rowCount / 8
                 && groups.countRowsBelow(groupCount / 8, rowCount) < rowCount / 32;

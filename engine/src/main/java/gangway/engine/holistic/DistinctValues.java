@@ -16,7 +16,7 @@ final class DistinctValues implements GroupedValues {
     /** A log has a copy of a string for each of its groups, of which grouping sets give it several. */
     private static final int MAX_LOGGED_ENTRIES_PER_TEXT = 2;
 
-private final List<DataType> types;
+    private final List<DataType> types;
     private GroupedValues entries;
 
     DistinctValues(List<DataType> types) {

@@ -25,7 +25,7 @@ final class PartitionedCodes implements GroupedValues {
     private static final int LOG_BIT_COUNT = 6;
     private static final int LOG_COUNT = 1 << LOG_BIT_COUNT;
     private static final int MAX_SINGLE_LOG_SIZE = 1 << 16;
-private static final int MIN_COMPACTED_COUNT = 1 << 14;
+    private static final int MIN_COMPACTED_COUNT = 1 << 14;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** Null if the values are integers, which are their own codes. */
@@ -154,7 +154,8 @@ private static final int MIN_COMPACTED_COUNT = 1 << 14;
             return;
         }
         long keptCount = 0;
-        for (int log = 0; log < sizes.length; log++) { int slotBitCount = IntMath.log2(2 + 3 * sizes[log], RoundingMode.CEILING);
+        for (int log = 0; log < sizes.length; log++) {
+            int slotBitCount = IntMath.log2(2 + 3 * sizes[log], RoundingMode.CEILING);
             slots = Buffers.ensureCapacity(slots, 1 << slotBitCount);
             Arrays.fill(slots, 0, 1 << slotBitCount, 0);
             sizes[log] = compactLog(codesByLog[log], groupsByLog[log], sizes[log], slots, slotBitCount);

@@ -71,11 +71,12 @@ final class PartitionedTexts implements GroupedValues {
     private long[] slots = {};
 
     private int[] hashes = {};
-    
+
     private int[] targetOffsets = {};
     private long recordCount;
     private long nextCompactionRecordCount = MIN_COMPACTED_RECORD_COUNT;
     private long chunkBytes;
+    int prefetchedBits;
 
     PartitionedTexts() {
         Arrays.setAll(logs, _ -> new Log());
@@ -87,7 +88,7 @@ final class PartitionedTexts implements GroupedValues {
         int[] rows = TextVectors.getEntryIndexes(columns[0]);
         hashes = Buffers.ensureCapacity(hashes, rowCount);
         targetOffsets = Buffers.ensureCapacity(targetOffsets, rowCount);
-        
+
         byte[][] targets = new byte[rowCount][];
         ByteWords.hashRows(text.bytes(), text.offsets(), rows, rowCount, hashes);
         for (int index = 0; index < rowCount; index++) {
@@ -97,7 +98,12 @@ final class PartitionedTexts implements GroupedValues {
         }
         CopyLoops.scatterRows(text.bytes(), text.offsets(), rows, rowCount, targets, targetOffsets);
         for (int index = 0; index < rowCount; index++) {
-            writeHeader(targets[index], targetOffsets[index] - HEADER_BYTES, hashes[index], groups[index], text.getLength(rows[index]));
+            writeHeader(
+                    targets[index],
+                    targetOffsets[index] - HEADER_BYTES,
+                    hashes[index],
+                    groups[index],
+                    text.getLength(rows[index]));
         }
         if (recordCount >= nextCompactionRecordCount) {
             compactLogs();
@@ -213,6 +219,7 @@ final class PartitionedTexts implements GroupedValues {
         Arrays.fill(slots, 0, slotCount, 0);
         for (int chunkIndex = 0; chunkIndex < log.chunks.size(); chunkIndex++) {
             Chunk chunk = log.chunks.get(chunkIndex);
+            prefetchedBits = ByteWords.prefetchRange(chunk.bytes, 0, chunk.length);
             for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
                 length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
                 int textHash = (int) INTS.get(chunk.bytes, offset);

@@ -83,7 +83,9 @@ final class HashKeyIndex extends PackedKeyIndex {
         long differences = 0;
         for (int wordIndex = 0; wordIndex < keyWords.length; wordIndex++) {
             Gatherer.gatherLongs(workspace.words[wordIndex], newRows, 0, newCount, keyWords[wordIndex], keyCount);
-            differences |= isHashUnique ? 0 : combineDifferences(keyWords[wordIndex], workspace.words[wordIndex], selection, count, ids);
+            differences |= isHashUnique
+                    ? 0
+                    : combineDifferences(keyWords[wordIndex], workspace.words[wordIndex], selection, count, ids);
         }
         if (differences == 0) {
             keyCount += newCount;
@@ -91,13 +93,15 @@ final class HashKeyIndex extends PackedKeyIndex {
         }
         // Removing the latest slot first breaks no probe sequence.
         for (int index = newCount - 1; index >= 0; index--) {
-            slots[HashSlots.findHash(slots, workspace.hashes[newRows[index]], HashSlots.getShift(slots))] = HashSlots.EMPTY;
+            slots[HashSlots.findHash(slots, workspace.hashes[newRows[index]], HashSlots.getShift(slots))] =
+                    HashSlots.EMPTY;
         }
         return false;
     }
 
     /** Gives each new hash an id from {@code firstId} on, lists its row in {@code newRows}, and returns their count. */
-    private static int insertHashes(long[] slots, int[] hashes, int[] selection, int count, int firstId, int[] ids, int[] newRows) {
+    private static int insertHashes(
+            long[] slots, int[] hashes, int[] selection, int count, int firstId, int[] ids, int[] newRows) {
         int shift = HashSlots.getShift(slots);
         int nextId = firstId;
         for (int index = 0; index < count; index++) {

@@ -50,7 +50,14 @@ final class StringTable {
      * @param insertsAbsent whether an absent string gets a new id instead of -1
      * @param hashes scratch space for {@code count} elements, as is {@code matches}
      */
-    void findStrings(TextVector source, int[] rowIndexes, int count, boolean insertsAbsent, int[] hashes, int[] matches, long[] ids) {
+    void findStrings(
+            TextVector source,
+            int[] rowIndexes,
+            int count,
+            boolean insertsAbsent,
+            int[] hashes,
+            int[] matches,
+            long[] ids) {
         ByteWords.hashRows(source.bytes(), source.offsets(), rowIndexes, count, hashes);
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
@@ -107,7 +114,16 @@ final class StringTable {
 
     /** Returns the first position of {@code matches} from {@code start} whose id is that of another string, or {@code end}. */
     private int findMismatch(TextVector source, int[] rowIndexes, long[] ids, int[] matches, int start, int end) {
-        return ComparisonLoops.findDifferentRow(source.bytes(), source.offsets(), rowIndexes, strings.bytes(), strings.offsets(), ids, matches, start, end);
+        return ComparisonLoops.findDifferentRow(
+                source.bytes(),
+                source.offsets(),
+                rowIndexes,
+                strings.bytes(),
+                strings.offsets(),
+                ids,
+                matches,
+                start,
+                end);
     }
 
     private int findSlot(TextVector source, int rowIndex, int hash) {
@@ -119,8 +135,6 @@ final class StringTable {
         }
         return slotIndex;
     }
-
-    
 
     private static void loadSlots(long[] slots, int[] hashes, int count, long[] scratch) {
         int shift = HashSlots.getShift(slots);

@@ -22,7 +22,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     private final boolean isReadOnly;
     private long[] codes = {};
     private int[] hashes = {};
-private int[] matches = {};
+    private int[] matches = {};
     private int[] newEntries = {};
     private @Nullable Dictionary inputDictionary;
     private long inputDictionaryRowCount;
@@ -165,6 +165,6 @@ private int[] matches = {};
     private void encodeStrings(TextVector source, int[] rowIndexes, int count) {
         hashes = Buffers.ensureCapacity(hashes, count);
         matches = Buffers.ensureCapacity(matches, count);
-strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes);
+        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes);
     }
 }

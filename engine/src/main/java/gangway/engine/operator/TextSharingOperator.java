@@ -28,7 +28,9 @@ public final class TextSharingOperator extends StreamingOperator {
                 VectorBuilder entries = new VectorBuilder(DataType.TEXT);
                 entries.appendRange(text, 0, batch.rowCount());
                 columns[index] = new DictionaryVector(
-                        Selections.getIdentity(), new Dictionary((TextVector) entries.build(), batch.rowCount()), text.nulls());
+                        Selections.getIdentity(),
+                        new Dictionary((TextVector) entries.build(), batch.rowCount()),
+                        text.nulls());
             }
         }
         downstream.processBatch(new Batch(batch.rowCount(), columns));

@@ -168,6 +168,4 @@ public final class RadixSorter {
             counts[(int) ((keys[index] - minimum) >>> shift)]++;
         }
     }
-
-    
 }

@@ -16,10 +16,9 @@ import java.util.List;
 
 /** Selects the rows that sort strictly before a threshold row. Confined to one driver. */
 final class ThresholdFilter {
-    
 
     private final SortKey firstKey;
-    
+
     private final RowSelection candidates = new RowSelection();
     private final RowComparator comparator;
     private final Batch threshold;
@@ -30,7 +29,6 @@ final class ThresholdFilter {
         firstKey = keys.getFirst();
         comparator = new RowComparator(types, keys);
         threshold = BatchBuffer.copyRow(types, batch, rowIndex);
-        
     }
 
     int selectRows(Batch batch, int[] selection) {
@@ -78,7 +76,8 @@ final class ThresholdFilter {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = text.getStart(rowIndex);
             images[rowIndex] = sign
-                    * ByteWords.compareRanges(text.bytes(), start, text.getEnd(rowIndex) - start, bound.bytes(), 0, bound.getLength(0));
+                    * ByteWords.compareRanges(
+                            text.bytes(), start, text.getEnd(rowIndex) - start, bound.bytes(), 0, bound.getLength(0));
         }
     }
 }

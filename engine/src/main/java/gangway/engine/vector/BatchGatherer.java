@@ -10,7 +10,6 @@ import java.util.List;
 /** Copies rows of a batch of any size into reused buffers. Each result is valid until the next call. */
 public final class BatchGatherer {
     private final Gatherer[] gatherers;
-    
 
     public BatchGatherer(List<DataType> types) {
         gatherers = new Gatherer[types.size()];

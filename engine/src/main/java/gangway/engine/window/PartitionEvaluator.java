@@ -88,7 +88,8 @@ final class PartitionEvaluator {
         for (int index = 0; index < windows.size(); index++) {
             PlanNode.Window window = windows.get(index);
             if (PartitionTotals.canEvaluate(window)) {
-                PartitionTotals totals = new PartitionTotals(window, types.subList(0, rows.columns().length), rows, driver);
+                PartitionTotals totals =
+                        new PartitionTotals(window, types.subList(0, rows.columns().length), rows, driver);
                 if (index < windows.size() - 1) {
                     rows = appendColumns(rows, totals.getResults(0, rows.rowCount()));
                 } else {
@@ -112,10 +113,15 @@ final class PartitionEvaluator {
     private void emitTotals(Batch rows, PartitionTotals totals, Operator output) {
         BatchReader reader = readEmittedColumns(rows, Columns.createRange(0, rows.rowCount()));
         AtomicInteger nextRow = new AtomicInteger();
-        Pipeline.transferBatches(() -> {
-            Batch batch = reader.readBatch();
-            return batch == null ? null : appendColumns(batch, totals.getResults(nextRow.getAndAdd(batch.rowCount()), batch.rowCount()));
-        }, output);
+        Pipeline.transferBatches(
+                () -> {
+                    Batch batch = reader.readBatch();
+                    return batch == null
+                            ? null
+                            : appendColumns(
+                                    batch, totals.getResults(nextRow.getAndAdd(batch.rowCount()), batch.rowCount()));
+                },
+                output);
     }
 
     private static Batch appendColumns(Batch rows, Vector[] columns) {

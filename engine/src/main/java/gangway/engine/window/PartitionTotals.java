@@ -32,7 +32,8 @@ final class PartitionTotals {
     /** Aggregates {@code rows}, which is a batch of any size with the columns of {@code types}. */
     PartitionTotals(PlanNode.Window node, List<DataType> types, Batch rows, Driver driver) {
         partitionIds = WindowRows.numberPartitions(node, types, rows, driver);
-        int partitionCount = ReductionLoops.findBounds(partitionIds, partitionIds.length).maximum() + 1;
+        int partitionCount =
+                ReductionLoops.findBounds(partitionIds, partitionIds.length).maximum() + 1;
         totals = node.calls().stream()
                 .map(call -> aggregateRows(((WindowCall.Aggregated) call).call(), types, rows, partitionCount, driver))
                 .toArray(Vector[]::new);
@@ -54,14 +55,19 @@ final class PartitionTotals {
         return gatherer.gatherRows(totals, selection, count).columns();
     }
 
-    private Vector aggregateRows(AggregateCall call, List<DataType> types, Batch rows, int partitionCount, Driver driver) {
+    private Vector aggregateRows(
+            AggregateCall call, List<DataType> types, Batch rows, int partitionCount, Driver driver) {
         int argumentCount = call.argumentColumns().size();
         boolean hasFilter = call.filterColumn() != AggregateCall.NO_FILTER;
-        int[] columns = Ints.concat(Ints.toArray(call.argumentColumns()), hasFilter ? new int[] {call.filterColumn()} : new int[0]);
+        int[] columns = Ints.concat(
+                Ints.toArray(call.argumentColumns()), hasFilter ? new int[] {call.filterColumn()} : new int[0]);
         List<DataType> inputTypes = Columns.selectTypes(types, columns);
         Vector[] inputs = Columns.selectColumns(rows, columns);
         ArgumentBinding binding = new ArgumentBinding(
-                call, inputTypes, Columns.createRange(0, argumentCount), hasFilter ? argumentCount : AggregateCall.NO_FILTER);
+                call,
+                inputTypes,
+                Columns.createRange(0, argumentCount),
+                hasFilter ? argumentCount : AggregateCall.NO_FILTER);
         BatchGatherer slicer = new BatchGatherer(inputTypes);
         Accumulator accumulator = Accumulators.create(call);
         accumulator.growGroups(partitionCount);
@@ -85,6 +91,7 @@ final class PartitionTotals {
         return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
                 && frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
                 && (frame.end().kind() == WindowFrame.BoundKind.UNBOUNDED_FOLLOWING
-                        || (frame.mode() != WindowFrame.Mode.ROWS && frame.end().kind() == WindowFrame.BoundKind.CURRENT_ROW));
+                        || (frame.mode() != WindowFrame.Mode.ROWS
+                                && frame.end().kind() == WindowFrame.BoundKind.CURRENT_ROW));
     }
 }

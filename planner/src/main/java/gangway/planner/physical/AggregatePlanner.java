@@ -67,7 +67,8 @@ final class AggregatePlanner {
                 return disjoint;
             }
             // With many groups, each also has at least one row for each set of values.
-            double stateCount = Cardinality.estimatePartialGroups(groupCount, input.rowCount(), input.locality().taskCount())
+            double stateCount = Cardinality.estimatePartialGroups(
+                            groupCount, input.rowCount(), input.locality().taskCount())
                     * (1 + aggregation.getCollectedArguments().size());
             // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
             boolean isPartialUseless = keys.size() == 1

@@ -33,7 +33,7 @@ final class WindowPlanner {
     /** With more partitions for each row, a rank limit costs more than the rows that it drops. */
     private static final double MAX_LIMITED_PARTITION_FRACTION = 0.25;
 
-private WindowPlanner() {}
+    private WindowPlanner() {}
 
     /** A window whose column indexes are positions in the input of the lowest one. */
     private record BoundWindow(List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls) {}
