@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ final class StepPlanner {
 
     /** The meter of the node that is being planned. */
     private OperatorMeter meter;
+
+    /** Tells at run time whether a cached table replaces the build side that is being planned. */
+    private BooleanSupplier isInputCached = () -> false;
 
     private StepPlanner(
             TaskContext context,
@@ -122,7 +126,15 @@ final class StepPlanner {
 
     private void addOperator(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         switch (node) {
-            case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.openScan(scan, filters, context), consumer);
+            case PlanNode.TableScan scan -> {
+                filters.forEach(filter -> filter.keys().requestSummary());
+                BooleanSupplier isSkipped = isInputCached;
+                addSource(
+                        () -> isSkipped.getAsBoolean()
+                                ? context.skipScan(scan)
+                                : RuntimeFilter.openScan(scan, filters, context),
+                        consumer);
+            }
             case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
                 addSource(() -> context.openSource(node), consumer);
             case PlanNode.ValuesList values -> addValues(values, consumer);
@@ -155,10 +167,14 @@ final class StepPlanner {
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
                 SharedWindow sharedWindow = new SharedWindow(window, usedColumnsByWindow.get(window), resources);
-                addNode(sharedWindow.getInput(), List.of(), _ -> sharedWindow.createCollector());
+                List<RuntimeFilter> inputFilters = filters;
+                for (PlanNode level = window; level instanceof PlanNode.Window lower; level = lower.input()) {
+                    inputFilters = RuntimeFilter.selectPartitionFilters(inputFilters, lower.partitionColumns());
+                }
+                addNode(sharedWindow.getInput(), inputFilters, _ -> sharedWindow.createCollector());
                 addStep(_ -> sharedWindow.startOutput(consumer));
             }
-            case PlanNode.RankLimit limit -> addRankLimit(limit, consumer);
+            case PlanNode.RankLimit limit -> addRankLimit(limit, filters, consumer);
             case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), sort.offset(), SharedSort.NO_LIMIT, consumer);
             case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), 0, topN.rowCount(), consumer);
             case PlanNode.Limit limit -> {
@@ -230,11 +246,7 @@ final class StepPlanner {
     private void addProject(PlanNode.Project project, List<RuntimeFilter> filters, OperatorFactory consumer) {
         List<Expression> expressions = new ArrayList<>(project.expressions());
         recordUsedColumns(project.input(), expressions);
-        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
-                filters,
-                column -> expressions.get(column) instanceof Expression.ColumnReference reference
-                        ? reference.index()
-                        : RuntimeFilter.NO_COLUMN);
+        List<RuntimeFilter> inputFilters = RuntimeFilter.mapExpressions(filters, expressions);
         OperatorFactory projection =
                 driver -> new ProjectOperator(List.of(expressions), driver, consumer.createOperator(driver));
         if (project.input() instanceof PlanNode.Filter filter) {
@@ -262,43 +274,31 @@ final class StepPlanner {
         HashJoin groupedJoin = groupedJoins.remove(node);
         HashJoin join =
                 groupedJoin != null ? groupedJoin : builtJoin != null ? builtJoin : new HashJoin(node, resources);
-        // A filter reaches a side only if the join never pads that side, so dropping its rows creates no output row.
-        List<RuntimeFilter> probeFilters = new ArrayList<>();
-        List<RuntimeFilter> buildFilters = new ArrayList<>();
-        for (RuntimeFilter filter : RuntimeFilter.mapColumns(filters, node.outputColumns()::get)) {
-            int buildColumn = filter.column() - node.probe().getOutputTypes().size();
-            if (buildColumn < 0 && !node.type().emitsUnmatchedBuildRows()) {
-                probeFilters.add(filter);
-            } else if (buildColumn >= 0 && !node.type().emitsUnmatchedProbeRows()) {
-                buildFilters.add(new RuntimeFilter(buildColumn, filter.keys(), filter.bound()));
-            }
-        }
-        int[] filteredColumns = join.getFilteredColumns();
-        for (int index = 0; index < filteredColumns.length; index++) {
-            int summaryIndex = index;
-            probeFilters.add(new RuntimeFilter(filteredColumns[index], () -> join.findSummary(summaryIndex), null));
-        }
+        JoinFilters inputFilters = JoinFilters.deriveFilters(node, join, filters);
         if (builtJoin == null) {
-            if (buildFilters.isEmpty()
-                    && recursion == null
-                    && !node.keys().isEmpty()
-                    && (node.build() instanceof PlanNode.Project project ? project.input() : node.build())
-                            instanceof PlanNode.TableScan) {
-                addStep(Step.createSerial(_ -> join.useCache(node.build(), context)));
-                buildFilters.add(new RuntimeFilter(node.keys().getFirst().buildColumn(), join::findBuildFilter, null));
-            }
-            addNode(node.build(), buildFilters, join::createBuildCollector);
+            addBuildSide(node, join, inputFilters);
             addStep(join::startBuild);
-            addStep(_ -> join.continueBuild());
             addStep(Step.createSerial(join::finishBuild));
         }
-        addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
+        addNode(node.probe(), inputFilters.probe(), driver -> join.createProbe(consumer, driver));
         addStep(_ -> join.startRemainingOutput(consumer));
         addStep(Step.createSerial(_ -> {
             if (groupedJoin == null && (recursion == null || !recursion.retainJoin(node, join))) {
                 join.releaseTable();
             }
         }));
+    }
+
+    private void addBuildSide(PlanNode.Join node, HashJoin join, JoinFilters filters) {
+        if (!filters.build().isEmpty() || recursion != null || !join.attachCache(node.build(), context)) {
+            filters.build().addAll(filters.impliedBuild());
+            addNode(node.build(), filters.build(), join::createBuildCollector);
+            return;
+        }
+        addStep(Step.createSerial(_ -> join.loadCachedTable()));
+        isInputCached = join::isCached;
+        addNode(node.build(), List.of(), join::createBuildCollector);
+        isInputCached = () -> false;
     }
 
     private void addAggregate(PlanNode.Aggregate node, List<RuntimeFilter> filters, OperatorFactory consumer) {
@@ -368,14 +368,15 @@ final class StepPlanner {
                 driver -> Pipeline.runPipeline(rows.getPartition(0).openReader(driver), consumer, driver)));
     }
 
-    private void addRankLimit(PlanNode.RankLimit node, OperatorFactory consumer) {
+    private void addRankLimit(PlanNode.RankLimit node, List<RuntimeFilter> outputFilters, OperatorFactory consumer) {
         SortKey key = node.key();
-        // This bound excludes nothing, but lets a scan begin where the first rows are likely to be.
         List<RuntimeFilter> filters =
-                node.getOutputTypes().get(key.column()).getRepresentation() == TypeKind.Representation.LONG
-                        ? List.of(new RuntimeFilter(
-                                key.column(), () -> null, new SortBound(key.isDescending(), key.isNullsFirst())))
-                        : List.of();
+                new ArrayList<>(RuntimeFilter.selectPartitionFilters(outputFilters, node.partitionColumns()));
+        if (node.getOutputTypes().get(key.column()).getRepresentation() == TypeKind.Representation.LONG) {
+            // This bound excludes nothing, but lets a scan begin where the first rows are likely to be.
+            filters.add(
+                    new RuntimeFilter(key.column(), () -> null, new SortBound(key.isDescending(), key.isNullsFirst())));
+        }
         addNode(node.input(), filters, driver -> new RankLimitOperator(node, driver, consumer));
     }
 

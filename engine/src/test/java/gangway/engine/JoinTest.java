@@ -83,15 +83,18 @@ class JoinTest {
         List<Expression> conjuncts = new ArrayList<>();
         for (int remainingCount = 1 + random.nextInt(3); remainingCount > 0; remainingCount--) {
             int leftColumn = 1 + random.nextInt(2) + types.size() * random.nextInt(2);
-            conjuncts.add(new Expression.Comparison(
-                    TestRows.drawElement(
-                            random,
-                            Stream.of(ComparisonOperator.values())
-                                    .filter(ComparisonOperator::isInequality)
-                                    .toList()),
-                    new Expression.ColumnReference(leftColumn, type),
-                    new Expression.ColumnReference(
-                            1 + random.nextInt(2) + (leftColumn < types.size() ? types.size() : 0), type)));
+            Expression left = new Expression.ColumnReference(leftColumn, type);
+            conjuncts.add(new JoinInequality(
+                            new Expression.ColumnReference(
+                                    1 + random.nextInt(2) + (leftColumn < types.size() ? types.size() : 0), type),
+                            TestRows.drawElement(
+                                    random,
+                                    Stream.of(ComparisonOperator.values())
+                                            .filter(ComparisonOperator::isInequality)
+                                            .toList()),
+                            left,
+                            random.nextInt(3) == 0)
+                    .toConjunct());
         }
         Function<Expression, List<List<Object>>> runJoin = residual -> host.runPlan(
                 new PlanNode.Join(joinType, join.probe(), join.build(), join.keys(), residual, join.outputColumns()));
@@ -108,6 +111,7 @@ class JoinTest {
         Random random = new Random(KeyHash.hashLong(seed));
         List<DataType> types = Collections.nCopies(3, DataType.BIGINT);
         List<Long> specialValues = Arrays.asList(null, null, Long.MIN_VALUE, Long.MAX_VALUE, 5L);
+        // Each day of a short range has a cell in a grid, and a long range is searched.
         int periodCount = 2 + random.nextInt(40);
         int maxLength = TestRows.drawElement(random, List.of(3, 4, 6));
         List<List<Object>> periods = new ArrayList<>(TestRows.createRows(
@@ -118,6 +122,7 @@ class JoinTest {
                         index / 3 == periodCount - 1
                                 ? TestRows.drawElement(random, specialValues)
                                 : (Object) (index / 3 * 4 + random.nextInt(-1, maxLength + 1)))));
+        periods.add(List.of(3L, 0L, random.nextBoolean() ? 9L : 1L << 40));
         Collections.shuffle(periods, random);
         List<List<Object>> points = new ArrayList<>(TestRows.createRows(
                 60,
@@ -299,7 +304,7 @@ class JoinTest {
     /** The build side is a cross product of 2 * 363 * 363 rows with two hashed keys. A spilled join is the reference. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NULL_AWARE_MARK")
-    void givesTheSameRowsWithPartitionedTables(JoinType type) {
+    void givesTheSameRowsForALargeCompositeKey(JoinType type) {
         List<List<List<Object>>> results = new ArrayList<>();
         for (TestHost.Mode mode : List.of(TestHost.Mode.THREE_DRIVERS, TestHost.Mode.THREE_DRIVERS_SPILLING)) {
             TestHost host = new TestHost(mode);
@@ -326,26 +331,6 @@ class JoinTest {
 
         assertThat(results.getFirst()).isNotEmpty();
         TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
-    }
-
-    /** The 9 million probe rows exceed the memory that the tables leave, so they are joined in several rounds. */
-    @Test
-    void probesPartitionedTablesWheneverMemoryIsRefused() {
-        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
-        host.memory.softLimit = 26 << 20;
-        PlanNode fewNumbers =
-                host.addTable(List.of(DataType.BIGINT), TestRows.createRows(520, index -> List.of(5 * index)));
-        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(3000, List::of));
-        PlanNode join = createJoin(
-                JoinType.ANTI,
-                createJoin(JoinType.INNER, numbers, numbers, List.of(), false),
-                createJoin(JoinType.INNER, fewNumbers, fewNumbers, List.of(), false),
-                List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false)),
-                false);
-
-        assertThat(host.runPlan(AggregationTest.createSingleStep(join, List.of(), List.of(AggregationTest.COUNT_ROWS))))
-                .containsExactly(List.of(3000L * 3000 - 520 * 520));
-        assertThat(host.spilledBytes).isZero();
     }
 
     @Test

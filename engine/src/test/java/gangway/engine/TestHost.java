@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TextKeyFilter;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSink;
 import gangway.engine.context.BatchSource;
@@ -21,6 +25,7 @@ import gangway.plan.OperatorStatistics;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -242,14 +247,19 @@ class TestHost implements TaskContext {
         return Path.of(System.getProperty("java.io.tmpdir"));
     }
 
-    private static boolean mayContainKey(KeyFilter keys, DataType type, Object value) {
+    private static boolean mayContainKey(KeyFilter filter, DataType type, Object value) {
         if (value == null) {
             return false;
         }
-        long key = ((LongVector)
-                        Batch.fromRows(List.of(type), List.of(List.of(value))).getColumn(0))
-                .values()[0];
+        Vector column = Batch.fromRows(List.of(type), List.of(List.of(value))).getColumn(0);
         int[] results = {0};
+        if (filter instanceof TextKeyFilter strings) {
+            strings.testStrings((TextVector) column, results, 1, results);
+            byte[] bytes = ((String) value).getBytes(StandardCharsets.UTF_8);
+            return results[0] == 1 && strings.mayOverlap(bytes, bytes);
+        }
+        IntegerKeyFilter keys = (IntegerKeyFilter) filter;
+        long key = ((LongVector) column).values()[0];
         keys.testDistances(results, 1, key, 1);
         return results[0] == 1 && keys.mayOverlap(key, key);
     }

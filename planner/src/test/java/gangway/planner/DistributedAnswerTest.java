@@ -66,7 +66,8 @@ class DistributedAnswerTest {
             for (int index = 0; index < RandomRelations.TABLE_COUNT; index++) {
                 fillTable(createTable("t" + index, catalog, shardCount, random), cluster, setup, random);
             }
-            reference.execute("SET threads = 1; " + setup);
+            // DuckDB's optimizer gives wrong rows for some of these queries, such as EXISTS with <> on a NULL.
+            reference.execute("SET threads = 1; PRAGMA disable_optimizer; " + setup);
             for (int index = 0; index < QUERY_COUNT; index++) {
                 String sql = new RandomRelations(random).generateQuery(2);
                 BoundQuery query = catalog.bindQuery(planner, sql);

@@ -1,6 +1,6 @@
 package gangway.storage;
 
-import gangway.columnar.KeyFilter;
+import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.KeyHash;
 import java.util.Arrays;
 
@@ -9,10 +9,10 @@ import java.util.Arrays;
  *
  * @param superset rejects most other values without a branch
  */
-record IntegerSet(KeyFilter superset, HashPositions positions) {
+record IntegerSet(IntegerKeyFilter superset, HashPositions positions) {
     static IntegerSet of(long[] sortedMembers) {
-        KeyFilter superset =
-                new KeyFilter(sortedMembers[0], sortedMembers[sortedMembers.length - 1], sortedMembers.length);
+        IntegerKeyFilter superset =
+                new IntegerKeyFilter(sortedMembers[0], sortedMembers[sortedMembers.length - 1], sortedMembers.length);
         superset.addKeys(sortedMembers, sortedMembers.length);
         return new IntegerSet(
                 superset,

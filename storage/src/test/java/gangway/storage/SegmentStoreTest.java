@@ -7,9 +7,10 @@ import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.Interval;
-import gangway.columnar.KeyFilter;
 import gangway.columnar.SortBound;
+import gangway.columnar.TextKeyFilter;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
 import java.io.IOException;
@@ -218,6 +219,30 @@ class SegmentStoreTest {
                                 .generator()
                                 .apply(new Random(seed), 0)
                         instanceof Long);
+    }
+
+    /** Eight rows for each value give a dictionary. The longer prefix leaves no difference in the first 16 bytes. */
+    @ParameterizedTest
+    @CsvSource({"é, 1, 1", "é, 8, 1", "invoice-, 1, 1", "invoice-, 8, 1", "a long common prefix, 1, 8"})
+    void dropsRowsAndBlocksWithoutATextKey(String prefix, int rowsPerValue, long expectedBlockCount)
+            throws IOException {
+        List<StoredColumn> columns = List.of(new StoredColumn(0, DataType.TEXT, null));
+        List<List<Object>> rows = IntStream.range(0, 8 * RowGroup.BLOCK_ROW_COUNT)
+                .mapToObj(index -> Collections.<Object>singletonList(
+                        index % 11 == 0 ? null : prefix + (10_000 + index / rowsPerValue)))
+                .toList();
+        List<List<Object>> keyRows = IntStream.range(4200, 6000)
+                .filter(index -> index % 11 != 0 && index / rowsPerValue % 10 == 0)
+                .mapToObj(rows::get)
+                .toList();
+        TextKeyFilter keys = new TextKeyFilter(keyRows.size());
+        keys.addKeys(Batch.fromRows(getTypes(columns), keyRows).getColumn(0), keyRows.size());
+        writeSegment(1, columns, rows);
+        ScanCursor cursor = openCursor(columns, List.of(), 1);
+        cursor.addKeyFilter(0, keys);
+
+        assertThat(readRows(cursor, columns)).containsSubsequence(keyRows).hasSizeLessThan(3 * keyRows.size());
+        assertThat(cursor.getScannedRowCount()).isEqualTo(expectedBlockCount * RowGroup.BLOCK_ROW_COUNT);
     }
 
     @Test
@@ -527,8 +552,8 @@ class SegmentStoreTest {
         return columns.stream().map(StoredColumn::type).toList();
     }
 
-    private static KeyFilter createKeyFilter(long[] keys) {
-        KeyFilter filter = new KeyFilter(Longs.min(keys), Longs.max(keys), keys.length);
+    private static IntegerKeyFilter createKeyFilter(long[] keys) {
+        IntegerKeyFilter filter = new IntegerKeyFilter(Longs.min(keys), Longs.max(keys), keys.length);
         filter.addKeys(keys, keys.length);
         return filter;
     }

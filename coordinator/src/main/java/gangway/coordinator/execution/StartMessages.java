@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a plan to the catalog version of its grant, and divides it into one start message per worker. */
 final class StartMessages {
+    /** A larger sharded table is taken to hold facts, whose filters rarely repeat. */
+    private static final long MAX_CACHED_TABLE_ROW_COUNT = 1 << 19;
+
     private static final long TASK_WINDOW_BYTES = 2 << 20;
     private static final long MIN_WINDOW_BYTES = 32 << 10;
     private static final long MAX_WINDOW_BYTES = 1 << 20;
@@ -187,9 +190,8 @@ final class StartMessages {
             for (int shard : scan.shards()) {
                 writeIds.add(specification.selectWriteIds(table, shard));
             }
-            boolean isCacheable = table.definition().isReplicated()
-                    && writeIds.size() == 1
-                    && Arrays.equals(writeIds.getFirst(), table.writes().getWriteIds(0));
+            boolean isCacheable =
+                    table.definition().isReplicated() || table.writes().getRowCount() <= MAX_CACHED_TABLE_ROW_COUNT;
             scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds, isCacheable));
         }
         Stage stage = plan.stages().get(task.stageId());

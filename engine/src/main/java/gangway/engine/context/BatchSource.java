@@ -28,7 +28,7 @@ public interface BatchSource {
     }
 
     /**
-     * Permits the source to drop the rows whose integer at {@code columnIndex} is NULL or not among {@code keys}. Called
+     * Permits the source to drop the rows whose value at {@code columnIndex} is NULL or not among {@code keys}. Called
      * before any reader is opened.
      */
     default void addKeyFilter(int columnIndex, KeyFilter keys) {}

@@ -8,12 +8,17 @@ import org.jspecify.annotations.Nullable;
 public interface TaskContext {
     /**
      * Opens a {@code TableScan}, {@code VirtualScan}, {@code ExchangeSource} or {@code ClientInput}. Called once for each
-     * leaf of a task that succeeds, one leaf at a time.
+     * leaf of a task that succeeds, one leaf at a time, unless {@link #skipScan} is.
      *
      * <p>A {@code TableScan} is a copy of the plan's node with the task's runtime filters appended to its domains, so a
      * column may have several.
      */
     BatchSource openSource(PlanNode leaf);
+
+    /** Returns an empty source for a scan of which no row is needed. */
+    default BatchSource skipScan(PlanNode.TableScan scan) {
+        return _ -> () -> null;
+    }
 
     Quota getMemoryQuota();
 

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.LongVector;
+import gangway.columnar.TextKeyFilter;
 import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
 import gangway.plan.node.JoinInequality;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The build values of a join key, as filters for the scan of the probe side.
  *
- * @param domain contains every non-null value
+ * @param domain contains every non-null value; null if {@code keyFilter} alone applies
  * @param keyFilter contains them too; null if it would add nothing to {@code domain}
  */
-public record BuildKeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
-    /** Text has no other filter. Up to this many values, storage can look each one up in its value index. */
+public record BuildKeySummary(
+        @Nullable ValueDomain domain, @Nullable KeyFilter keyFilter) {
+    /** Accepts no row. */
+    public static final BuildKeySummary EMPTY = new BuildKeySummary(new ValueDomain.AnyOf(List.of()), null);
+    /** Up to this many strings, storage can look each one up in its value index. */
     private static final int MAX_LISTED_TEXT_COUNT = 256;
 
     /** A scan cannot stop testing a list that rejects nothing, and tests a longer one more slowly than a {@link KeyFilter}. */
@@ -39,18 +45,31 @@ public record BuildKeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter)
      * @param isWholeTable whether {@code rows} are all rows of a stored table
      */
     static @Nullable BuildKeySummary summarizeColumn(
-            DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
+            DataType type,
+            BuildRows rows,
+            int keyColumn,
+            @Nullable BitmapKeyIndex bitmap,
+            boolean isWholeTable,
+            Runnable checkpoint) {
         boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
         boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
         int maxListedCount = isText && !isWholeTable ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_ROW_COUNT;
         if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
             return new BuildKeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
         }
+        if (isText && !isWholeTable) {
+            TextKeyFilter strings = new TextKeyFilter(rows.getRowCount());
+            for (Batch batch : rows.selectColumns(keyColumn)) {
+                strings.addKeys(batch.getColumn(0), batch.rowCount());
+                checkpoint.run();
+            }
+            return new BuildKeySummary(null, strings);
+        }
         if (!isInteger) {
             return null;
         }
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
-        KeyFilter keyFilter = new KeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
+        IntegerKeyFilter keyFilter = new IntegerKeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
         if (bitmap != null) {
             bitmap.addKeysTo(keyFilter);
         } else {
@@ -81,7 +100,7 @@ public record BuildKeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter)
     }
 
     long getRetainedBytes() {
-        return estimateBytes(domain) + (keyFilter == null ? 0 : keyFilter.getRetainedBytes());
+        return (domain == null ? 0 : estimateBytes(domain)) + (keyFilter == null ? 0 : keyFilter.getRetainedBytes());
     }
 
     static long estimateBytes(ValueDomain domain) {
@@ -99,8 +118,17 @@ public record BuildKeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter)
         };
     }
 
-    private static long estimateValueBytes(@Nullable Object value) {
-        return BOXED_VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0);
+    static long estimateValueBytes(@Nullable Object value) {
+        return BOXED_VALUE_BYTES
+                + switch (value) {
+                    case String text -> 2L * text.length();
+                    case BigDecimal number -> number.precision();
+                    case List<?> elements ->
+                        elements.stream()
+                                .mapToLong(BuildKeySummary::estimateValueBytes)
+                                .sum();
+                    case null, default -> 0;
+                };
     }
 
     private static ValueDomain listMembers(DataType type, List<Batch> batches) {

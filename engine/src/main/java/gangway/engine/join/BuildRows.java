@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
 import gangway.engine.vector.Columns;
@@ -11,7 +12,9 @@ import java.io.Reader;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BuildRows {
     private static final int SAMPLED_ROW_COUNT = 256;
+    private static final int SAMPLED_BATCH_COUNT = 8;
 
     private final BuildColumn[] columns;
 
@@ -78,20 +82,20 @@ final class BuildRows {
         return columns[columnIndex].getRange();
     }
 
-    /** Returns the distinct values in the first rows of an integer column, in ascending order. */
-    long[] sampleDistinctValues(int columnIndex) {
-        long[] values = new long[Math.min(getRowCount(), SAMPLED_ROW_COUNT)];
+    /** Returns the number of values in a sample of a column if most of them repeat, and otherwise the row count. */
+    int estimateDistinctCount(int columnIndex, DataType type) {
         List<Batch> batches = selectColumns(columnIndex);
-        for (int batchIndex = 0; getFirstRow(batchIndex) < values.length; batchIndex++) {
-            int firstRow = getFirstRow(batchIndex);
-            System.arraycopy(
-                    ((LongVector) batches.get(batchIndex).getColumn(0)).values(),
-                    0,
-                    values,
-                    firstRow,
-                    Math.min(values.length, getFirstRow(batchIndex + 1)) - firstRow);
+        int batchStep = Math.ceilDiv(batches.size(), SAMPLED_BATCH_COUNT);
+        int rowStep = Math.ceilDiv(getRowCount(), SAMPLED_ROW_COUNT * batchStep) | 1;
+        Set<@Nullable Object> values = new HashSet<>();
+        int sampledCount = 0;
+        for (int batchIndex = 0; batchIndex < batches.size(); batchIndex += batchStep) {
+            Batch batch = batches.get(batchIndex);
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex += rowStep, sampledCount++) {
+                values.add(Values.getValue(type, batch.getColumn(0), rowIndex));
+            }
         }
-        return Arrays.stream(values).sorted().distinct().toArray();
+        return values.size() <= sampledCount / 2 ? values.size() : getRowCount();
     }
 
     /** Returns a view of some columns. An element is valid until the next access to the view. */

@@ -1,33 +1,34 @@
 package gangway.engine.join;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.engine.context.BuildCache;
 import gangway.engine.context.TaskContext;
 import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
-import gangway.plan.node.ColumnDomain;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
-import gangway.plan.node.ScanColumn;
+import gangway.plan.node.PlanNodes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The entry of a {@link BuildCache} for one join's table. Immutable. */
-record CacheSlot(BuildCache cache, Key key) {
+record CacheSlot(BuildCache cache, Key key, long keyBytes) {
     /** Everything that a table depends on, besides the files. {@code inequalities} refer to build columns by the probe's width. */
     record Key(
-            List<ScanColumn> columns,
-            List<ColumnDomain> domains,
+            PlanNode build,
             JoinType type,
             List<JoinKey> keys,
             List<Integer> payloadColumns,
             boolean needsPairs,
             List<JoinInequality> inequalities,
             int probeColumnCount,
-            boolean hasSummaries) {}
+            BitSet requestedSummaries) {}
 
     record Build(JoinTable table, List<@Nullable BuildKeySummary> summaries) {
         long getRetainedBytes() {
@@ -39,24 +40,23 @@ record CacheSlot(BuildCache cache, Key key) {
         }
     }
 
-    /** Returns null unless {@code build} only selects columns of a cacheable scan, and probing never changes the table. */
-    static @Nullable CacheSlot findSlot(PlanNode build, JoinLayout layout, boolean hasSummaries, TaskContext context) {
-        PlanNode source = build instanceof PlanNode.Project project ? project.input() : build;
-        if (!(source instanceof PlanNode.TableScan scan)
-                || layout.keys.isEmpty()
-                || layout.tracksBuildRows()
-                || layout.type == JoinType.NULL_AWARE_MARK) {
-            return null;
+    /** Returns null unless {@code build} only filters and projects a cacheable scan, and probing never changes the table. */
+    static @Nullable CacheSlot findSlot(
+            PlanNode build, JoinLayout layout, BitSet requestedSummaries, TaskContext context) {
+        List<Expression> expressions = new ArrayList<>();
+        PlanNode source = build;
+        while (source instanceof PlanNode.Project || source instanceof PlanNode.Filter) {
+            expressions.addAll(
+                    source instanceof PlanNode.Filter filter
+                            ? List.of(filter.condition())
+                            : ((PlanNode.Project) source).expressions());
+            source = ((PlanNode.Unary) source).input();
         }
-        List<ScanColumn> columns = scan.columns();
-        if (build instanceof PlanNode.Project project) {
-            columns = new ArrayList<>();
-            for (Expression expression : project.expressions()) {
-                if (!(expression instanceof ColumnReference column)) {
-                    return null;
-                }
-                columns.add(scan.columns().get(column.index()));
-            }
+        if (!(source instanceof PlanNode.TableScan scan)
+                || layout.tracksBuildRows()
+                || layout.type == JoinType.NULL_AWARE_MARK
+                || !Iterables.all(expressions, FunctionRegistry::isImmutable)) {
+            return null;
         }
         BuildCache cache = context.findBuildCache(scan);
         return cache == null
@@ -64,15 +64,33 @@ record CacheSlot(BuildCache cache, Key key) {
                 : new CacheSlot(
                         cache,
                         new Key(
-                                columns,
-                                scan.domains(),
+                                clearScanId(build),
                                 layout.type,
                                 layout.keys,
                                 Ints.asList(layout.payloadColumns),
                                 layout.needsPairs(),
                                 layout.inequalities,
                                 layout.inequalities.isEmpty() ? 0 : layout.probeTypes.size(),
-                                hasSummaries));
+                                requestedSummaries),
+                        estimateKeyBytes(scan, expressions));
+    }
+
+    private static PlanNode clearScanId(PlanNode node) {
+        return node instanceof PlanNode.TableScan scan
+                ? new PlanNode.TableScan(0, scan.tableId(), scan.columns(), scan.domains())
+                : PlanNodes.mapInputs(node, CacheSlot::clearScanId);
+    }
+
+    private static long estimateKeyBytes(PlanNode.TableScan scan, List<Expression> expressions) {
+        long[] byteCount = {0};
+        scan.domains().forEach(domain -> byteCount[0] += BuildKeySummary.estimateBytes(domain.domain()));
+        for (Expression expression : expressions) {
+            Expressions.visitNodes(
+                    expression,
+                    node -> byteCount[0] += BuildKeySummary.estimateValueBytes(
+                            node instanceof Expression.Constant constant ? constant.value() : null));
+        }
+        return byteCount[0];
     }
 
     @Nullable
@@ -81,9 +99,7 @@ record CacheSlot(BuildCache cache, Key key) {
     }
 
     void storeBuild(Build build) {
-        long keyBytes = key.domains.stream()
-                .mapToLong(domain -> BuildKeySummary.estimateBytes(domain.domain()))
-                .sum();
+
         cache.storeValue(key, build, keyBytes + build.getRetainedBytes());
     }
 }

@@ -1,23 +1,33 @@
 package gangway.engine.join;
 
-import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.key.KeyFinder;
-import gangway.engine.vector.Columns;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up each entry of a text key's dictionary once, as soon as enough rows have used it to pay for that. Confined to one driver. */
+/** Looks up each entry of a text key's dictionary once, for the first row that uses it. Confined to one driver. */
 final class DictionaryFinder implements KeyFinder {
     /** The ids of a larger dictionary would miss the CPU cache as often as the table does. */
-    private static final int MAX_ENTRY_COUNT = 1 << 16;
+    private static final int MAX_ENTRY_COUNT = 1 << 17;
+
+    /** Clearing the ids of this many entries costs less than one lookup. */
+    private static final int MAX_ENTRIES_PER_ROW = 32;
+
+    private static final int NOT_CACHED = -2;
 
     private final KeyFinder finder;
     private @Nullable Dictionary dictionary;
-    private long dictionaryRowCount;
-    private int @Nullable [] idByEntry;
+
+    /** The rows that must still use {@link #dictionary} before {@link #idByEntry} is valid. */
+    private int remainingRowCount;
+
+    private int[] idByEntry = {};
+    private int[] newEntries = {};
 
     DictionaryFinder(KeyFinder finder) {
         this.finder = finder;
@@ -25,36 +35,45 @@ final class DictionaryFinder implements KeyFinder {
 
     @Override
     public void findKeys(Vector[] keys, int rowCount, int[] ids) {
-        if (keys[0] instanceof DictionaryVector encoded && encoded.nulls() == null) {
-            int[] entryIds = findEntryIds(encoded.dictionary(), rowCount);
-            if (entryIds != null) {
-                Gatherer.gatherInts(entryIds, encoded.codes(), 0, rowCount, ids, 0);
-                return;
-            }
+        if (!(keys[0] instanceof DictionaryVector(int[] codes, Dictionary current, boolean[] nulls))
+                || nulls != null
+                || !prepareIds(current, rowCount)) {
+            finder.findKeys(keys, rowCount, ids);
+            return;
         }
-        finder.findKeys(keys, rowCount, ids);
+        Gatherer.gatherInts(idByEntry, codes, 0, rowCount, ids, 0);
+        newEntries = Buffers.ensureCapacity(newEntries, rowCount);
+        int uncachedCount = SelectionLoops.selectBetween(ids, codes, rowCount, NOT_CACHED, NOT_CACHED, newEntries, 0);
+        if (uncachedCount == 0) {
+            return;
+        }
+        int entryCount = 0;
+        for (int index = 0; index < uncachedCount; index++) {
+            int entry = newEntries[index];
+            newEntries[entryCount] = entry;
+            entryCount += ~idByEntry[entry]; // 1 for the first row of an entry, and then 0.
+            idByEntry[entry] = -1;
+        }
+        finder.findKeys(new Vector[] {new DictionaryVector(newEntries, current, null)}, entryCount, ids);
+        for (int index = 0; index < entryCount; index++) {
+            idByEntry[newEntries[index]] = ids[index];
+        }
+        Gatherer.gatherInts(idByEntry, codes, 0, rowCount, ids, 0);
     }
 
-    /** Returns null while {@code current} has more entries than rows have used it. */
-    private int @Nullable [] findEntryIds(Dictionary current, int rowCount) {
+    /** Returns whether {@link #idByEntry} belongs to {@code current}. */
+    private boolean prepareIds(Dictionary current, int rowCount) {
         if (!current.equals(dictionary)) {
             dictionary = current;
-            dictionaryRowCount = 0;
-            idByEntry = null;
+            remainingRowCount = Math.ceilDiv(current.getSize(), MAX_ENTRIES_PER_ROW);
         }
-        dictionaryRowCount += rowCount;
-        if (idByEntry == null && current.getSize() <= Math.min(MAX_ENTRY_COUNT, dictionaryRowCount)) {
-            idByEntry = new int[current.getSize()];
-            int[] ids = new int[Math.min(Batch.MAX_ROW_COUNT, idByEntry.length)];
-            for (int start = 0; start < idByEntry.length; start += ids.length) {
-                int count = Math.min(ids.length, idByEntry.length - start);
-                finder.findKeys(
-                        new Vector[] {new DictionaryVector(Columns.createRange(start, count), current, null)},
-                        count,
-                        ids);
-                System.arraycopy(ids, 0, idByEntry, start, count);
+        if (remainingRowCount > 0 && current.getSize() <= MAX_ENTRY_COUNT) {
+            remainingRowCount -= rowCount;
+            if (remainingRowCount <= 0) {
+                idByEntry = Buffers.ensureCapacity(idByEntry, current.getSize());
+                Arrays.fill(idByEntry, 0, current.getSize(), NOT_CACHED);
             }
         }
-        return idByEntry;
+        return remainingRowCount <= 0;
     }
 }

@@ -1,9 +1,10 @@
 package gangway.engine.join;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
-import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
 import gangway.engine.context.TaskContext;
 import gangway.engine.key.BitmapKeyIndex;
@@ -19,9 +20,9 @@ import gangway.engine.vector.BatchGatherer;
 import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.PlanNode;
-import gangway.plan.node.PlanNodes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one join that all drivers share. Its steps are: collect the build rows, {@link #startBuild},
- * {@link #continueBuild}, {@link #finishBuild}, probe, and {@link #startRemainingOutput}. Thread-safe.
+ * {@link #finishBuild}, probe, and {@link #startRemainingOutput}. Thread-safe.
  *
  * <p>If the build rows do not fit in memory, both sides are partitioned to disk, and all output comes from the last
  * step.
@@ -40,8 +41,8 @@ public final class HashJoin {
 
     private final JoinLayout layout;
 
-    /** Whether a scan on the probe side may drop the rows that have no build key. */
-    private final boolean filtersScan;
+    /** The indexes of {@link #getFilteredColumns} by which some scan filters. */
+    private final BitSet requestedSummaries = new BitSet();
 
     private final boolean buildsWholeTable;
 
@@ -54,13 +55,12 @@ public final class HashJoin {
     /** One for each element of {@link #getFilteredColumns}, or none. */
     private final List<@Nullable BuildKeySummary> summaries = new ArrayList<>();
 
-    private @Nullable PartitionedTable partitionedTable;
     private boolean emitsPositions;
     private @Nullable CacheSlot cacheSlot;
     private CacheSlot.@Nullable Build cachedBuild;
 
-    /** One table, those of {@link #partitionedTable}, or none if the join has spilled. */
-    private List<JoinTable> tables = List.of();
+    /** Null if the join has spilled. */
+    private @Nullable JoinTable table;
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
         this(node, new int[0], new int[0], _ -> false, resources);
@@ -83,23 +83,27 @@ public final class HashJoin {
         layout = new JoinLayout(node, replacedOutputs, retainedColumns);
         buildsWholeTable = node.build() instanceof PlanNode.TableScan scan
                 && scan.domains().isEmpty();
-        filtersScan = !node.type().emitsUnmatchedProbeRows()
-                && !PlanNodes.findNodes(node.probe(), PlanNode.TableScan.class).isEmpty();
+
         this.resources = resources;
         tableMemory = resources.createReservation();
     }
 
-    /** Takes the table from the host's cache if it is there, and otherwise offers it later. The build side must have no runtime filter. */
-    public void useCache(PlanNode build, TaskContext context) {
-        cacheSlot = CacheSlot.findSlot(build, layout, filtersScan, context);
+    /** Returns whether the host can cache the table of {@code build}, which must then get no runtime filter. */
+    public boolean attachCache(PlanNode build, TaskContext context) {
+        cacheSlot = CacheSlot.findSlot(build, layout, requestedSummaries, context);
+        return cacheSlot != null;
+    }
+
+    /** Takes the table from the cache if it is there, and otherwise offers it later. */
+    public void loadCachedTable() {
         CacheSlot.Build found = cacheSlot == null ? null : cacheSlot.findBuild();
         // The task counts the table too, because it keeps it after an eviction.
         cachedBuild = found != null && tableMemory.tryResize(found.getRetainedBytes()) ? found : null;
     }
 
-    /** Returns a filter that drops every build row if the table came from the cache, otherwise null. */
-    public @Nullable BuildKeySummary findBuildFilter() {
-        return cachedBuild == null ? null : new BuildKeySummary(new ValueDomain.AnyOf(List.of()), null);
+    /** Returns whether {@link #loadCachedTable} has found the table, so that no build row is needed. */
+    public boolean isCached() {
+        return cachedBuild != null;
     }
 
     public Operator createBuildCollector(Driver driver) {
@@ -124,48 +128,34 @@ public final class HashJoin {
         }
         BuildRows rows = buffer.removeRows();
         tableMemory.absorbReservation(buffer.memory);
-        KeyIndex index = null;
-        if (!PartitionedTable.isSuitable(layout, rows)) {
-            index = KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
-        } else if (KeyIndex.hasLocality(layout, rows)) {
-            index = KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint);
-        }
-        if (index == null) {
-            PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
-            partitionedTable = partitions;
-            summarizeKeys(rows, null);
-            return participant -> partitions.partitionRows(rows, participant);
-        }
-        JoinTable table = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
-        adoptTable(table);
-        summarizeKeys(rows, index.bitmap());
-        return participant -> table.storeRows(participant::checkpoint);
-    }
-
-    /** Starts the second {@link Step} of a partitioned build. */
-    public Step.@Nullable SharedWork continueBuild() {
-        return partitionedTable == null ? null : partitionedTable::buildTables;
+        KeyIndex index = KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
+        JoinTable newTable = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
+        adoptTable(newTable);
+        summarizeKeys(rows, index.bitmap(), driver);
+        return participant -> newTable.storeRows(participant::checkpoint);
     }
 
     /** Frees the collected rows. */
     public void finishBuild(Driver driver) {
-        if (partitionedTable != null) {
-            tables = partitionedTable.getTables();
-        } else if (cachedBuild == null && !tables.isEmpty()) {
-            tables.getFirst().finishTable(driver::checkpoint);
+        if (cachedBuild == null && table != null) {
+            table.finishTable(driver::checkpoint);
             if (cacheSlot != null) {
-                cacheSlot.storeBuild(new CacheSlot.Build(tables.getFirst(), new ArrayList<>(summaries)));
+                cacheSlot.storeBuild(new CacheSlot.Build(table, new ArrayList<>(summaries)));
             }
         }
-        long retainedBytes = 0;
-        for (JoinTable table : tables) {
-            retainedBytes += table.getRetainedBytes();
-        }
-        tableMemory.shrink(retainedBytes);
+        tableMemory.shrink(table == null ? 0 : table.getRetainedBytes());
     }
 
-    /** Returns the probe column of each key, followed by that of each inequality. */
+    /** Makes {@link #findSummary} available for {@code index}. Called before the first step. */
+    public void requestSummary(int index) {
+        requestedSummaries.set(index);
+    }
+
+    /** Returns the probe column of each key, followed by that of each inequality; none if the join needs every probe row. */
     public int[] getFilteredColumns() {
+        if (layout.type.emitsUnmatchedProbeRows()) {
+            return new int[0];
+        }
         int[] columns = Arrays.copyOf(
                 JoinLayout.getColumns(layout.keys, JoinKey::probeColumn),
                 layout.keys.size() + layout.inequalities.size());
@@ -184,14 +174,11 @@ public final class HashJoin {
     }
 
     public Operator createProbe(OperatorFactory consumer, Driver driver) {
-        if (partitionedTable != null) {
-            return partitionedTable.createProbe(driver, consumer.createOperator(driver));
-        }
-        return tables.isEmpty()
+        return table == null
                 ? getSpilledSides().probe().createWriter()
                 : new ProbeOperator(
                         layout,
-                        tables.getFirst(),
+                        table,
                         emitsPositions ? JoinProjection.replaceByPosition(layout) : layout.outputColumns,
                         driver,
                         consumer.createOperator(driver));
@@ -199,7 +186,8 @@ public final class HashJoin {
 
     /** Starts the {@link Step} that emits the output that depends on all probe rows. */
     public Step.@Nullable SharedWork startRemainingOutput(OperatorFactory consumer) {
-        if (tables.isEmpty()) {
+        JoinTable builtTable = table;
+        if (builtTable == null) {
             SpilledSides sides = getSpilledSides();
             sides.probe().finishWriting();
             return driver -> {
@@ -213,14 +201,14 @@ public final class HashJoin {
         }
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
-            tables.forEach(table -> new ProbeOperator(layout, table, driver, output).emitBuildRows());
+            new ProbeOperator(layout, builtTable, driver, output).emitBuildRows();
             output.finish();
         };
     }
 
     /** Returns whether the probe steps may run again, with other rows. Valid after {@link #finishBuild}. */
     public boolean isReusable() {
-        return !tables.isEmpty() && !layout.tracksBuildRows();
+        return table != null && !layout.tracksBuildRows();
     }
 
     /** Returns whether positions replace output columns, which needs one table with unique keys. Valid after {@link #finishBuild}. */
@@ -235,7 +223,7 @@ public final class HashJoin {
     }
 
     public PositionReader createPositionReader(int[] buildColumns) {
-        BuildPayload.Reader reader = tables.getFirst().payload.createReader();
+        BuildPayload.Reader reader = requireNonNull(table).payload.createReader();
         return (positions, count) -> {
             reader.loadRows(positions, count);
             return Arrays.stream(buildColumns).mapToObj(reader::getColumn).toArray(Vector[]::new);
@@ -243,27 +231,27 @@ public final class HashJoin {
     }
 
     public void releaseTable() {
-        tables = List.of();
-        partitionedTable = null;
+        table = null;
         summaries.clear();
         tableMemory.release();
     }
 
-    private void adoptTable(JoinTable table) {
-        tables = List.of(table);
-        emitsPositions = table.keyOffsets == null && acceptsPositions.test(table.rowCount);
+    private void adoptTable(JoinTable newTable) {
+        table = newTable;
+        emitsPositions = newTable.keyOffsets == null && acceptsPositions.test(newTable.rowCount);
     }
 
-    private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {
-        if (!filtersScan) {
+    private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap, Driver driver) {
+        if (requestedSummaries.isEmpty()) {
             return;
         }
         for (JoinKey key : layout.keys) {
             DataType type = layout.buildTypes.get(key.buildColumn());
             summaries.add(
-                    key.nullsEqual()
+                    key.nullsEqual() || !requestedSummaries.get(summaries.size())
                             ? null
-                            : BuildKeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
+                            : BuildKeySummary.summarizeColumn(
+                                    type, rows, key.buildColumn(), bitmap, buildsWholeTable, driver::checkpoint));
         }
         for (JoinInequality inequality : layout.inequalities) {
             summaries.add(BuildKeySummary.summarizeBound(inequality, rows.getRange(layout.getBuildColumn(inequality))));
@@ -310,24 +298,27 @@ public final class HashJoin {
             spillWriter.finish();
         }
 
-        /** Drops the rows that a NULL in the first key makes irrelevant, which keeps that key fit for a bitmap. */
+        /** Drops the rows that a NULL key makes irrelevant, so that an index can ignore the NULL flags. */
         private Batch dropNullKeys(Batch batch) {
-            if (layout.candidateKeys.isEmpty() || layout.type.emitsUnmatchedBuildRows()) {
+            if (layout.type.emitsUnmatchedBuildRows()) {
                 return batch;
             }
-            JoinKey key = layout.candidateKeys.getFirst();
-            boolean[] nulls = batch.getColumn(key.buildColumn()).nulls();
-            if (nulls == null || key.nullsEqual()) {
-                return batch;
+            Vector[] columns = batch.columns().clone();
+            selection.selectAll(batch.rowCount());
+            for (JoinKey key : layout.candidateKeys) {
+                boolean[] nulls = columns[key.buildColumn()].nulls();
+                if (nulls != null && !key.nullsEqual()) {
+                    selection.retainFlags(nulls, false);
+                    columns[key.buildColumn()] = columns[key.buildColumn()].withNulls(null);
+                }
+            }
+            if (selection.isWholeBatch()) {
+                return new Batch(batch.rowCount(), columns);
             }
             if (gatherer == null) {
                 gatherer = new BatchGatherer(layout.buildTypes);
             }
-            selection.selectAll(batch.rowCount()).retainFlags(nulls, false);
-            Batch rows = gatherer.gatherRows(batch.columns(), selection);
-            rows.columns()[key.buildColumn()] =
-                    rows.getColumn(key.buildColumn()).withNulls(null);
-            return rows;
+            return gatherer.gatherRows(columns, selection);
         }
     }
 }

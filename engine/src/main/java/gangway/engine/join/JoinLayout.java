@@ -36,6 +36,9 @@ final class JoinLayout {
     /** The conjuncts of the residual that compare a probe column with a build column. */
     final List<JoinInequality> inequalities;
 
+    /** The conjuncts {@code probe IS NULL OR build operator probe}, each with its sides exchanged. */
+    final List<JoinInequality> openProbeBounds;
+
     final int residualConjunctCount;
     /** The build columns that the output or the residual reads. */
     final int[] payloadColumns;
@@ -60,9 +63,9 @@ final class JoinLayout {
         List<Expression> conjuncts = condition == null ? List.of() : Expressions.splitConjuncts(condition);
         residualConjunctCount = conjuncts.size();
         inequalities = JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
-        inequalities.removeIf(inequality -> !(inequality.probe() instanceof ColumnReference probe
-                && inequality.build() instanceof ColumnReference build
-                && KeyImages.areComparable(probe.type(), build.type())));
+        inequalities.removeIf(inequality -> !isSearchable(inequality));
+        openProbeBounds = JoinInequality.fromConjuncts(conjuncts, column -> column >= probeTypes.size());
+        openProbeBounds.removeIf(inequality -> !inequality.acceptsNull() || !isSearchable(inequality));
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
         BitSet usedColumns = new BitSet();
@@ -84,6 +87,12 @@ final class JoinLayout {
                     probeType,
                     buildType);
         }
+    }
+
+    private static boolean isSearchable(JoinInequality inequality) {
+        return inequality.probe() instanceof ColumnReference probe
+                && inequality.build() instanceof ColumnReference build
+                && KeyImages.areComparable(probe.type(), build.type());
     }
 
     static int[] getColumns(List<JoinKey> keys, ToIntFunction<JoinKey> side) {

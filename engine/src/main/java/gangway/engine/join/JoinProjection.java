@@ -10,7 +10,9 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.FlagLoops;
 import gangway.engine.vector.Columns;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ final class JoinProjection {
     private final DataType[] types;
     private final Gatherer[] gatherers;
     private long[] positions = {};
+    private int[] buildRowByProbeRow = {};
+    private boolean[] isPadded = {};
     private final @Nullable VectorBuilder[] nullColumns;
 
     /** {@code columns} indexes the probe columns, followed by the build columns, followed by the mark. */
@@ -78,6 +82,41 @@ final class JoinProjection {
             };
         }
         return new Batch(count, vectors);
+    }
+
+    /** Returns all rows of the probe batch, each of which is in at most one of the pairs, with NULL build columns for the others. */
+    Batch projectPaddedPairs(ProbeRows probeRows, int[] buildRows, int count) {
+        Batch probe = probeRows.batch();
+        int rowCount = probe.rowCount();
+        buildRowByProbeRow = Buffers.ensureCapacity(buildRowByProbeRow, rowCount);
+        isPadded = Buffers.ensureCapacity(isPadded, rowCount);
+        Arrays.fill(buildRowByProbeRow, 0, rowCount, -1);
+        int[] matchedRows = probeRows.indexes();
+        for (int index = 0; index < count; index++) {
+            buildRowByProbeRow[matchedRows[index]] = buildRows[index];
+        }
+        FlagLoops.flagEqual(buildRowByProbeRow, rowCount, -1, isPadded);
+        FlagLoops.replaceFlagged(buildRowByProbeRow, isPadded, rowCount, buildRows[0], buildRowByProbeRow);
+        build.loadRows(buildRowByProbeRow, rowCount);
+        Vector[] vectors = new Vector[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            vectors[index] = columns[index] < probeColumnCount
+                    ? probe.getColumn(columns[index])
+                    : padColumn(build.getColumn(columns[index] - probeColumnCount), rowCount);
+        }
+        return new Batch(rowCount, vectors);
+    }
+
+    private Vector padColumn(Vector column, int rowCount) {
+        boolean[] ownNulls = column.nulls();
+        if (ownNulls == null) {
+            return column.withNulls(isPadded);
+        }
+        boolean[] nulls = Arrays.copyOf(isPadded, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            nulls[rowIndex] |= ownNulls[rowIndex];
+        }
+        return column.withNulls(nulls);
     }
 
     /** Pads the build columns with NULL. */

@@ -82,7 +82,7 @@ final class JoinTable {
         int[] idByRow = index.idByRow();
         int keyCount = index.keyCount();
         if (idByRow == null && keyCount < rowCount && (layout.needsPairs() || layout.tracksBuildRows())) {
-            idByRow = KeyIndex.computeIds(finders.get(), keys, rows, checkpoint);
+            idByRow = KeyIndex.computeIds(finders.get(), KeyIndex.selectKeys(keys, rows), rowCount, checkpoint);
         }
         keyOffsets = layout.needsPairs() && keyCount < rowCount ? new int[keyCount + 1] : null;
         if (keyOffsets != null) {
@@ -90,7 +90,7 @@ final class JoinTable {
         }
         matchFlags = new boolean[layout.tracksBuildRows() ? rowCount : 0];
         // Without pairs no row is looked up by key, so the rows keep their input order.
-        flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
+        flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() && keyCount < rowCount ? idByRow : null;
         input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
         payload = new BuildPayload(layout, rows, checkpoint);
         unmatchedRanges = keyOffsets != null && layout.tracksBuildRows() && !layout.type.emitsPairs()
@@ -125,12 +125,8 @@ final class JoinTable {
 
     /** Returns a complete table that the calling driver has built alone. */
     static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        return buildTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint);
-    }
-
-    static JoinTable buildTable(
-            JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
-        JoinTable table = new JoinTable(layout, keys, rows, index, checkpoint);
+        JoinTable table =
+                new JoinTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint);
         table.storeRows(checkpoint);
         table.finishTable(checkpoint);
         return table;
@@ -180,7 +176,8 @@ final class JoinTable {
     long getRetainedBytes() {
         long tableBytes = indexBytes
                 + payload.getRetainedBytes()
-                + (rangeIndex == null && periodIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
+                + (periodIndex == null ? 0 : periodIndex.getRetainedBytes())
+                + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
         return nullAwareRows == null ? tableBytes : nullAwareRows.getRetainedBytes() + 2 * tableBytes;
     }
 

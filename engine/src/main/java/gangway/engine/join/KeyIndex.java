@@ -31,42 +31,42 @@ record KeyIndex(
     /** A hash table is sized for unique keys, but only so far that duplicates waste little. */
     private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
 
-    /** A hash table of fewer rows stays in the cache, whatever the order of the probes. */
-    private static final int MIN_SPARSE_ROW_COUNT = 1 << 13;
+    /** A {@link KeyTable} of fewer rows translates whole dictionaries, and usually ends in an array. */
+    private static final int MIN_HASHED_ROW_COUNT = 64;
+
+    private static final int MAX_COMBINATIONS_PER_ROW = 16;
+
+    /** Returns whether the columns of a composite key have so few values that a {@link KeyTable} will index an array. */
+    private static boolean haveFewCombinations(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
+        double combinationCount = 1;
+        for (JoinKey key : keys.size() == 1 ? List.<JoinKey>of() : keys) {
+            CodeRange range = rows.getRange(key.buildColumn());
+            combinationCount *= range == null
+                    ? rows.estimateDistinctCount(key.buildColumn(), layout.buildTypes.get(key.buildColumn()))
+                    : (double) range.getMaximum() - range.getMinimum() + 1;
+        }
+        return keys.size() > 1 && combinationCount <= (double) MAX_COMBINATIONS_PER_ROW * rows.getRowCount();
+    }
+
+    static List<Batch> selectKeys(List<JoinKey> keys, BuildRows rows) {
+        return rows.selectColumns(JoinLayout.getColumns(keys, JoinKey::buildColumn));
+    }
 
     /** Indexes {@code keys} with the fastest structure that suits their values. */
     static KeyIndex indexKeys(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        KeyIndex ordered = tryIndexInOrder(layout, keys, rows, checkpoint);
-        return ordered != null ? ordered : indexByHash(layout, keys, rows, checkpoint);
-    }
-
-    /** Returns whether the keys are dense, or arrive roughly in order, so that even a large index is accessed in cache. */
-    static boolean hasLocality(JoinLayout layout, BuildRows rows) {
-        return hasDenseKey(layout, layout.keys, rows)
-                || layout.keys.stream().anyMatch(key -> {
-                    if (!isPlainInteger(layout, key, rows)) {
-                        return false;
-                    }
-                    long[] values = rows.sampleDistinctValues(key.buildColumn());
-                    long interquartileRange = values[3 * values.length / 4] - values[values.length / 4];
-                    return Long.compareUnsigned(
-                                    interquartileRange,
-                                    requireNonNull(rows.getRange(key.buildColumn()))
-                                                    .getSpan()
-                                            >>> 3)
-                            < 0;
-                });
-    }
-
-    /** Returns an index in which close keys have close ids, or null if the keys suit none. */
-    static @Nullable KeyIndex tryIndexInOrder(
-            JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        if (!hasDenseKey(layout, keys, rows)) {
-            return rows.getRowCount() < MIN_SPARSE_ROW_COUNT
-                    ? null
-                    : SparseKeyIndex.tryIndexKeys(layout, keys, rows, checkpoint);
+        if (hasDenseKey(layout, keys, rows)) {
+            return indexByBitmap(keys.getFirst().buildColumn(), rows, checkpoint);
         }
-        int keyColumn = keys.getFirst().buildColumn();
+        if (!keys.isEmpty() && rows.getRowCount() >= MIN_HASHED_ROW_COUNT && !haveFewCombinations(layout, keys, rows)) {
+            KeyWords words = new KeyWords(layout, keys, rows);
+            if (keys.size() > 1 || !words.needsTables()) {
+                return HashedKeyIndex.indexKeys(words, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
+            }
+        }
+        return indexByKeyTable(layout, keys, rows, checkpoint);
+    }
+
+    private static KeyIndex indexByBitmap(int keyColumn, BuildRows rows, Runnable checkpoint) {
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
         Iterator<Batch> batches = rows.selectColumns(keyColumn).iterator();
         BatchReader reader = () -> {
@@ -77,11 +77,12 @@ record KeyIndex(
         return new KeyIndex(bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, bitmap);
     }
 
-    static KeyIndex indexByHash(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    private static KeyIndex indexByKeyTable(
+            JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         KeyTable table =
                 new KeyTable(Columns.selectTypes(layout.buildTypes, JoinLayout.getColumns(keys, JoinKey::buildColumn)));
         table.expectKeys(Math.min(rows.getRowCount(), MAX_EXPECTED_KEY_COUNT));
-        int[] idByRow = computeIds(table::insertKeys, keys, rows, checkpoint);
+        int[] idByRow = computeIds(table::insertKeys, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
         return new KeyIndex(table::createFinder, table.getKeyCount(), table.getRetainedBytes(), idByRow, null);
     }
 
@@ -104,11 +105,11 @@ record KeyIndex(
                 && !range.isNullable();
     }
 
-    static int[] computeIds(KeyFinder numbering, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        int[] idByRow = new int[rows.getRowCount()];
-        int[] ids = new int[Math.min(rows.getRowCount(), Batch.MAX_ROW_COUNT)];
+    static int[] computeIds(KeyFinder numbering, List<Batch> keys, int rowCount, Runnable checkpoint) {
+        int[] idByRow = new int[rowCount];
+        int[] ids = new int[Math.min(rowCount, Batch.MAX_ROW_COUNT)];
         int firstRow = 0;
-        for (Batch batch : rows.selectColumns(JoinLayout.getColumns(keys, JoinKey::buildColumn))) {
+        for (Batch batch : keys) {
             numbering.findKeys(batch.columns(), batch.rowCount(), ids);
             System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
             firstRow += batch.rowCount();

@@ -14,12 +14,12 @@ import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,10 @@ final class KeyWords {
 
     /** The length that stands for NULL. Longer probe strings get the one below, which no build string has either. */
     private static final int NULL_LENGTH = 255;
+
+    private static final long[] MASK_BY_BYTE_COUNT = IntStream.rangeClosed(0, Long.BYTES)
+            .mapToLong(count -> count == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * count))
+            .toArray();
 
     /** The index of each key column's first word, and the word count. */
     private final int[] wordOffsets;
@@ -110,17 +114,23 @@ final class KeyWords {
             offsets = Buffers.ensureCapacity(offsets, rowCount);
             lengths = Buffers.ensureCapacity(lengths, rowCount);
             byte[] bytes = locateStrings(column, rowCount, offsets, lengths);
+            ReductionLoops.Bounds bounds = ReductionLoops.findBounds(lengths, rowCount);
             for (int wordIndex = firstWord; wordIndex < endWord; wordIndex++) {
+                int byteIndex = Long.BYTES * (wordIndex - firstWord);
                 words[wordIndex] = Buffers.ensureCapacity(words[wordIndex], rowCount);
-                readWords(bytes, offsets, lengths, rowCount, Long.BYTES * (wordIndex - firstWord), words[wordIndex]);
+                readWords(bytes, offsets, rowCount, byteIndex, words[wordIndex]);
+                if (bounds.minimum() < byteIndex + Long.BYTES) {
+                    clearExcessBytes(lengths, rowCount, byteIndex, words[wordIndex]);
+                }
             }
-            long[] lastWords = words[endWord - 1];
+            if (bounds.maximum() >= NULL_LENGTH) {
+                Arrays.setAll(lengths, rowIndex -> Math.min(lengths[rowIndex], NULL_LENGTH - 1));
+            }
             boolean[] nulls = column.nulls();
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                long length =
-                        nulls != null && nulls[rowIndex] ? NULL_LENGTH : Math.min(lengths[rowIndex], NULL_LENGTH - 1);
-                lastWords[rowIndex] = (lastWords[rowIndex] << Byte.SIZE) | length;
+            if (nulls != null) {
+                FlagLoops.replaceFlagged(lengths, nulls, rowCount, NULL_LENGTH, lengths);
             }
+            appendLengths(lengths, rowCount, words[endWord - 1]);
         }
     }
 
@@ -142,12 +152,18 @@ final class KeyWords {
         TextVector strings = column instanceof DictionaryVector encoded
                 ? encoded.dictionary().getEntries()
                 : (TextVector) column;
-        int[] indexes = column instanceof DictionaryVector encoded ? encoded.codes() : Selections.getIdentity();
         int[] stringOffsets = strings.offsets();
+        if (column instanceof DictionaryVector(int[] codes, var _, var _)) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                offsets[rowIndex] = stringOffsets[codes[rowIndex]];
+                lengths[rowIndex] = stringOffsets[codes[rowIndex] + 1];
+            }
+        } else {
+            System.arraycopy(stringOffsets, 0, offsets, 0, rowCount);
+            System.arraycopy(stringOffsets, 1, lengths, 0, rowCount);
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int offset = stringOffsets[indexes[rowIndex]];
-            offsets[rowIndex] = offset;
-            lengths[rowIndex] = stringOffsets[indexes[rowIndex] + 1] - offset;
+            lengths[rowIndex] -= offsets[rowIndex];
         }
         boolean[] nulls = column.nulls();
         if (nulls != null) {
@@ -156,14 +172,22 @@ final class KeyWords {
         return strings.bytes();
     }
 
-    /** Reads the eight bytes of each string from {@code byteIndex}, padded with zeros. */
-    private static void readWords(
-            byte[] bytes, int[] offsets, int[] lengths, int rowCount, int byteIndex, long[] words) {
+    /** Reads eight bytes from {@code byteIndex} of each string, even beyond its end. */
+    private static void readWords(byte[] bytes, int[] offsets, int rowCount, int byteIndex, long[] words) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            // A shift by 64 bits needs two steps.
-            int halfBitCount = Byte.SIZE / 2 * Math.min(Long.BYTES, Math.max(0, lengths[rowIndex] - byteIndex));
-            words[rowIndex] =
-                    ByteWords.readWord(bytes, offsets[rowIndex] + byteIndex) & ~(-1L << halfBitCount << halfBitCount);
+            words[rowIndex] = ByteWords.readWord(bytes, offsets[rowIndex] + byteIndex);
+        }
+    }
+
+    private static void clearExcessBytes(int[] lengths, int rowCount, int byteIndex, long[] words) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            words[rowIndex] &= MASK_BY_BYTE_COUNT[Math.min(Long.BYTES, Math.max(0, lengths[rowIndex] - byteIndex))];
+        }
+    }
+
+    private static void appendLengths(int[] lengths, int rowCount, long[] lastWords) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            lastWords[rowIndex] = (lastWords[rowIndex] << Byte.SIZE) | lengths[rowIndex];
         }
     }
 }

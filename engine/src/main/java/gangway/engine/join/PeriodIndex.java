@@ -5,6 +5,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TypeKind;
+import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.sort.RadixSorter;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.JoinInequality;
@@ -26,6 +27,9 @@ final class PeriodIndex {
     private final long[] starts;
 
     private final long[] ends;
+
+    /** Replaces the search if it is small enough. */
+    private @Nullable PeriodGrid grid;
 
     private PeriodIndex(int probeColumn, int keyCount, int rowCount) {
         this.probeColumn = probeColumn;
@@ -65,7 +69,12 @@ final class PeriodIndex {
                 }
             }
         }
+        index.grid = PeriodGrid.tryCreate(index.entryOffsets, index.positions, index.starts, index.ends);
         return index;
+    }
+
+    long getRetainedBytes() {
+        return (2L * Integer.BYTES + 2L * Long.BYTES) * positions.length + (grid == null ? 0 : grid.getRetainedBytes());
     }
 
     /** Returns the inclusive form of {@code bound} at each position, and flags the positions at which it accepts no value. */
@@ -104,25 +113,40 @@ final class PeriodIndex {
             values = Buffers.ensureCapacity(values, probe.rowCount());
             lastEntries = Buffers.ensureCapacity(lastEntries, probe.rowCount());
             candidates.gatherLongs(column.values(), values);
+            if (grid != null) {
+                grid.findPositions(values, count, matches);
+            } else {
+                searchPositions(count, matches);
+            }
+            boolean[] nulls = column.nulls();
+            if (count == 0
+                    || (nulls == null
+                            && ReductionLoops.findBounds(matches, count).minimum() >= 0)) {
+                return;
+            }
+            int[] isAccepted = lastEntries;
+            int[] rows = candidates.getRows();
+            for (int index = 0, matchCount = 0; index < count; index++) {
+                isAccepted[index] = nulls != null && nulls[rows[index]] ? 0 : ~matches[index] >>> 31;
+                matches[matchCount] = matches[index];
+                matchCount += isAccepted[index];
+            }
+            candidates.retainAccepted(isAccepted);
+        }
+
+        /** Like {@link PeriodGrid#findPositions}, for {@link #values}. */
+        private void searchPositions(int count, int[] matches) {
             int maxDistance = loadEntryRanges(entryOffsets, matches, count, lastEntries);
             for (int step = Integer.highestOneBit(maxDistance); step > 0; step >>= 1) {
                 advanceEntries(starts, values, lastEntries, step, count, matches);
             }
-            int[] isAccepted = lastEntries;
-            int[] rows = candidates.getRows();
-            int matchCount = 0;
             for (int index = 0; index < count; index++) {
                 int entry = matches[index];
                 long value = values[index];
-                int rejectedMask = ((lastEntries[index] - entry) >> 31)
+                matches[index] = positions[entry]
+                        | ((lastEntries[index] - entry) >> 31)
                         | maskIfLess(value, starts[entry])
                         | maskIfLess(ends[entry], value);
-                isAccepted[index] = column.isNull(rows[index]) ? 0 : rejectedMask + 1;
-                matches[matchCount] = positions[entry];
-                matchCount += isAccepted[index];
-            }
-            if (matchCount < count) {
-                candidates.retainAccepted(isAccepted);
             }
         }
     }

@@ -40,6 +40,9 @@ final class ProbeOperator extends StreamingOperator {
     private int[] selection = {};
     private long[] marks = {};
 
+    /** Whether the current batch of an outer join is still to be emitted as a whole, which copies no probe column. */
+    private boolean isPaddingPending;
+
     ProbeOperator(JoinLayout layout, JoinTable table, Driver driver, Operator downstream) {
         this(layout, table, layout.outputColumns, driver, downstream);
     }
@@ -58,8 +61,12 @@ final class ProbeOperator extends StreamingOperator {
     public void processBatch(Batch probe) {
         Arrays.fill(reusedFlags.isMatched(), false);
         Arrays.fill(reusedFlags.isUnknown(), false);
+        boolean padsInPlace = layout.type.emitsPairs() && layout.tracksProbeRows() && matcher.hasUniqueMatches();
+        isPaddingPending = padsInPlace;
         matchRows(probe, reusedFlags);
-        emitProbeRows(probe, reusedFlags);
+        if (!padsInPlace || isPaddingPending) {
+            emitProbeRows(probe, reusedFlags);
+        }
     }
 
     @Override
@@ -69,7 +76,7 @@ final class ProbeOperator extends StreamingOperator {
 
     /** Emits the matching pairs, and adds what it learns about the probe rows to {@code flags}. */
     void matchRows(Batch probe, ProbeFlags flags) {
-        matcher.matchRows(probe, layout.tracksProbeRows() ? flags.isMatched() : null, null);
+        matcher.matchRows(probe, layout.tracksProbeRows() && !isPaddingPending ? flags.isMatched() : null, null);
         if (layout.type != JoinType.NULL_AWARE_MARK) {
             return;
         }
@@ -127,7 +134,12 @@ final class ProbeOperator extends StreamingOperator {
     }
 
     private boolean emitPairs(ProbeRows probeRows, int[] buildRows, int count) {
-        downstream.processBatch(output.projectPairs(probeRows, buildRows, count));
+        boolean pads = isPaddingPending && count < probeRows.batch().rowCount();
+        isPaddingPending = false;
+        downstream.processBatch(
+                pads
+                        ? output.projectPaddedPairs(probeRows, buildRows, count)
+                        : output.projectPairs(probeRows, buildRows, count));
         return downstream.needsInput();
     }
 

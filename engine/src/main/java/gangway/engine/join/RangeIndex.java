@@ -1,5 +1,8 @@
 package gangway.engine.join;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
@@ -9,7 +12,10 @@ import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinInequality;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Finds the build rows of one key that can satisfy two inequalities of the residual, such as the periods that contain a
@@ -23,13 +29,32 @@ final class RangeIndex {
     private static final int MIN_ROWS_PER_KEY = 32;
 
     /** A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's. */
-    private record Inequality(int probeColumn, int buildColumn, long inversion, boolean acceptsNull) {
-        Inequality(JoinLayout layout, JoinInequality source) {
-            this(
-                    JoinLayout.getProbeColumn(source),
-                    layout.getBuildColumn(source),
-                    source.isUpperBound() ? 0 : -1,
-                    source.acceptsNull());
+    private record Inequality(
+            int probeColumn, int buildColumn, long inversion, boolean acceptsNull, boolean acceptsNullProbe) {
+        static List<Inequality> fromLayout(JoinLayout layout) {
+            List<Inequality> inequalities = new ArrayList<>();
+            for (JoinInequality source : layout.inequalities) {
+                inequalities.add(new Inequality(
+                        JoinLayout.getProbeColumn(source),
+                        layout.getBuildColumn(source),
+                        source.isUpperBound() ? 0 : -1,
+                        source.acceptsNull(),
+                        false));
+            }
+            for (JoinInequality exchanged : layout.openProbeBounds) {
+                JoinInequality source = new JoinInequality(
+                        /* probe= */ exchanged.build(),
+                        exchanged.operator().swapOperands(),
+                        /* build= */ exchanged.probe(),
+                        false);
+                inequalities.add(new Inequality(
+                        JoinLayout.getProbeColumn(source),
+                        layout.getBuildColumn(source),
+                        source.isUpperBound() ? 0 : -1,
+                        false,
+                        true));
+            }
+            return inequalities;
         }
     }
 
@@ -46,8 +71,12 @@ final class RangeIndex {
 
     RangeIndex(JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         int rowCount = keyOffsets[keyOffsets.length - 1];
-        first = new Inequality(layout, layout.inequalities.getFirst());
-        second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout.inequalities.get(1));
+        List<Inequality> inequalities = Inequality.fromLayout(layout);
+        // Two bounds of one column exclude more than another comparison, such as that of two ids in a self join.
+        Multiset<Integer> boundedColumns = HashMultiset.create(Lists.transform(inequalities, Inequality::buildColumn));
+        inequalities.sort(Comparator.comparingInt(inequality -> -boundedColumns.count(inequality.buildColumn)));
+        first = inequalities.getFirst();
+        second = inequalities.get(Math.min(1, inequalities.size() - 1));
         positions = Columns.createRange(0, rowCount);
         firstImages = readImages(first, payload, checkpoint);
         RadixSorter sorter = new RadixSorter(firstImages, positions, checkpoint);
@@ -82,9 +111,19 @@ final class RangeIndex {
 
         void loadBatch(Batch probe) {
             computeImages(
-                    first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, firstBounds);
+                    first,
+                    probe.getColumn(first.probeColumn),
+                    probe.rowCount(),
+                    Long.MIN_VALUE,
+                    first.acceptsNullProbe,
+                    firstBounds);
             computeImages(
-                    second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, secondBounds);
+                    second,
+                    probe.getColumn(second.probeColumn),
+                    probe.rowCount(),
+                    Long.MIN_VALUE,
+                    second.acceptsNullProbe,
+                    secondBounds);
         }
 
         /** Returns the first candidate among the entries of one key, or {@code end}. */

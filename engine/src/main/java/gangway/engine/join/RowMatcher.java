@@ -2,6 +2,7 @@ package gangway.engine.join;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
@@ -90,17 +91,26 @@ final class RowMatcher {
         processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
     }
 
+    /** Returns whether a probe row has at most one match, so that the consumer gets all pairs of a batch in one call. */
+    boolean hasUniqueMatches() {
+        return table.keyOffsets == null || periodFinder != null;
+    }
+
     private void findCandidates(Batch probe) {
         keyIds = Buffers.ensureCapacity(keyIds, probe.rowCount());
         Vector[] keys = Columns.selectColumns(probe, probeKeyColumns);
-        finder.findKeys(keys, probe.rowCount(), keyIds);
-        candidates.selectAll(probe.rowCount()).retainAtLeast(keyIds, 0);
+        candidates.selectAll(probe.rowCount());
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             boolean[] nulls = keys[keyIndex].nulls();
             if (nulls != null && !table.keys.get(keyIndex).nullsEqual()) {
                 candidates.retainFlags(nulls, false);
+                if (keys[keyIndex] instanceof DictionaryVector encoded) {
+                    keys[keyIndex] = encoded.withNulls(null);
+                }
             }
         }
+        finder.findKeys(keys, probe.rowCount(), keyIds);
+        candidates.retainAtLeast(keyIds, 0);
     }
 
     private void matchDuplicateKeys(Batch probe, boolean @Nullable [] probeFlags, int[] keyOffsets) {

@@ -2,7 +2,7 @@ package gangway.engine.key;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.KeyFilter;
+import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
@@ -53,7 +53,7 @@ public final class BitmapKeyIndex {
     }
 
     /** Requires a filter with the same minimum. */
-    public void addKeysTo(KeyFilter filter) {
+    public void addKeysTo(IntegerKeyFilter filter) {
         for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
             filter.addBits(wordIndex, (int) words[wordIndex]);
         }

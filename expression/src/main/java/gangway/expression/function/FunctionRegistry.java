@@ -14,6 +14,7 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
 import gangway.expression.Volatility;
 import gangway.expression.WindowFunction;
+import gangway.expression.kernel.Casts;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import gangway.expression.library.FunctionSignature;
@@ -132,6 +133,20 @@ public final class FunctionRegistry {
                 expression,
                 node -> node instanceof Call call
                         && FunctionCatalog.getDefinition(call.signature()).getVolatility() == Volatility.VOLATILE);
+    }
+
+    /** Returns whether {@code expression} depends on its columns alone, and on no setting or clock. */
+    public static boolean isImmutable(Expression expression) {
+        return !Expressions.containsNode(expression, node -> switch (node) {
+            case Call call -> FunctionCatalog.getDefinition(call.signature()).getVolatility() != Volatility.IMMUTABLE;
+            // The text form of a value can depend on the session's styles.
+            case Expression.Cast(Expression operand, DataType type, boolean _) ->
+                Casts.isString(operand.type().kind()) != Casts.isString(type.kind())
+                        || type.kind() == TypeKind.ARRAY
+                        || Casts.getVolatility(operand.type(), type) != Volatility.IMMUTABLE;
+            case Expression.ArrayComparison _ -> true;
+            default -> false;
+        });
     }
 
     /** Returns whether {@code call} is NULL whenever one of its arguments is. */

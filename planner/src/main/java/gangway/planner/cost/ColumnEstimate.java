@@ -1,5 +1,6 @@
 package gangway.planner.cost;
 
+import com.google.common.math.DoubleMath;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
 import gangway.columnar.FrequentValues;
@@ -83,13 +84,16 @@ public record ColumnEstimate(
 
     /**
      * Returns at most how many values occur among {@code rowCount} rows. A column with several very frequent values is taken to
-     * follow Zipf's law, so far fewer of its values occur than uniform frequencies would suggest.
+     * follow Zipf's law, so far fewer of its values occur than uniform frequencies would suggest. The rows that the law does not explain are uniform.
      */
     public double estimateMaxDistinctCount(double rowCount) {
         double topValueRowCount = rowCount * estimateLargestShare(false);
-        return frequentFractions.size() < 2 || topValueRowCount >= distinctCount
-                ? distinctCount
-                : topValueRowCount * (1 + Math.log(distinctCount / topValueRowCount));
+        if (frequentFractions.size() < 2 || topValueRowCount >= distinctCount) {
+            return distinctCount;
+        }
+        double uniformRowCount = Math.max(0, rowCount - topValueRowCount * DoubleMath.log2(distinctCount));
+        return Math.min(
+                distinctCount, uniformRowCount + topValueRowCount * (1 + Math.log(distinctCount / topValueRowCount)));
     }
 
     /** Returns the fraction of the non-null rows that have one of {@code members}, which are boxed values. */

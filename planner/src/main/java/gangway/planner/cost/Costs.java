@@ -5,6 +5,9 @@ public final class Costs {
     /** The work of evaluating one expression node for one row. */
     public static final double EXPRESSION_WORK = 1;
 
+    /** The work of one more stage, without its rows. */
+    public static final double STAGE_WORK = 2_000_000;
+
     /** An exchange with more tasks than this on either side always goes through a forwarding stage. */
     public static final int MAX_DIRECT_PEER_COUNT = 128;
 
@@ -107,6 +110,11 @@ public final class Costs {
 
     public static double estimateAggregation(double rowCount, double groupsPerTask, int columnCount) {
         return rowCount * (estimateAccess(groupsPerTask) + 2.0 * columnCount);
+    }
+
+    /** Returns how many tables a task's partial aggregation fills, since it emits one that outgrows the cache. */
+    public static int estimatePartialTableCount(double groupCount) {
+        return (int) Math.clamp(groupCount / CACHED_ENTRY_COUNT, 1, 8);
     }
 
     /** Returns the extra work of text keys. Only a few groups keep their dictionaries, so that no row is hashed. */

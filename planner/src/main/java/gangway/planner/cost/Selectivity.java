@@ -1,6 +1,7 @@
 package gangway.planner.cost;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ArrayComparison;
@@ -15,6 +16,7 @@ import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.expression.value.DateTimes;
 import gangway.planner.scan.SplitPredicate;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,7 @@ public final class Selectivity {
     private static final double MIN_NULL_FRACTION = 0.02;
 
     private static final double MAX_DATE_PART_COUNT = 50;
-    private static final Set<String> DATE_PART_FUNCTIONS = Set.of("extract", "date_part", "date_trunc");
+    private static final Set<String> DATE_PART_FUNCTIONS = Set.of("extract", "date_part", "date_trunc", "to_char");
 
     private final IntFunction<ColumnEstimate> columns;
 
@@ -104,6 +106,14 @@ public final class Selectivity {
         if (expression instanceof Expression.Cast(ColumnReference column, DataType type, boolean _)
                 && type.equals(DataType.DOUBLE)) {
             return estimateValues(column).withoutFrequentValues();
+        }
+        if (expression instanceof Expression.Cast(ColumnReference column, DataType type, boolean _)
+                && type.equals(DataType.DATE)
+                && (column.type().kind() == TypeKind.TIMESTAMP || column.type().kind() == TypeKind.TIMESTAMPTZ)
+                && estimateValues(column).hasRange()) {
+            ColumnEstimate times = estimateValues(column);
+            double dayCount = 1 + (times.maximum() - times.minimum()) / DateTimes.MICROS_PER_DAY;
+            return ColumnEstimate.fromDistinctCount(Math.min(dayCount, times.distinctCount()), type);
         }
         List<Expression> children = Expressions.getChildren(expression);
         double distinctCount = switch (expression) {

@@ -32,8 +32,8 @@ final class AggregatePlanner {
             return aggregateRows(input, aggregation.withInputs(input.columns()));
         }
         Subplan joined = assembler.assembleTree(tree, aggregation.keys());
-        Subplan states = joined.addProjection(
-                Lists.newArrayList(Iterables.concat(aggregation.keys(), assembler.getStateColumns())));
+        Subplan states =
+                joined.addProjection(Lists.newArrayList(Iterables.concat(aggregation.keys(), assembler.getStates())));
         return mergeRepeatedStates(states, aggregation);
     }
 

@@ -19,6 +19,7 @@ import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.Join;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
+import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
@@ -33,20 +34,38 @@ import java.util.stream.IntStream;
 
 /** Builds the plan nodes and stages of a chosen join tree. An instance is used once. */
 final class JoinAssembler {
-    /** NULL keys all hash to one partition, so they are dropped before an exchange if they exceed this fraction. */
-    private static final double MAX_NULL_KEY_FRACTION = 0.01;
+    /** NULL keys all hash to one partition, so they are dropped before an exchange if they would overload it, or exceed this fraction. */
+    private static final double MAX_NULL_KEY_FRACTION = 0.25;
+
+    /** Tells which rows a left join has padded. */
+    private static final Measure COUNT_ROWS = Measure.fromCall(AggregateComputation.ofCount());
 
     private final List<Measure> measures;
     private List<ColumnReference> stateColumns = List.of();
+
+    /** Whether a left join pads the states with NULL. The last state column is then that of {@link #COUNT_ROWS}. */
+    private boolean padsStates;
 
     /** Creates an assembler for a tree whose partial aggregation, if it has one, computes {@code measures}. */
     JoinAssembler(List<Measure> measures) {
         this.measures = measures;
     }
 
-    /** Returns the state columns of the tree's partial aggregation, after assembly. */
-    List<ColumnReference> getStateColumns() {
-        return stateColumns;
+    /** Returns the states of the measures, as expressions over the assembled tree. */
+    List<? extends Expression> getStates() {
+        if (!padsStates) {
+            return stateColumns;
+        }
+        List<Expression> states = new ArrayList<>();
+        for (Measure measure : new Aggregation(List.of(), measures).getStateMeasures()) {
+            ColumnReference state = stateColumns.get(states.size());
+            states.add(new Expression.Case(
+                    List.of(new Expression.Case.Branch(
+                            new IsNull(stateColumns.getLast()), PaddedStates.createState(measure, state.type()))),
+                    state,
+                    state.type()));
+        }
+        return states;
     }
 
     /** Returns a plan with the state columns and with the tree's columns that {@code consumers} refer to. */
@@ -57,7 +76,10 @@ final class JoinAssembler {
                 assembleJoin(join, concatenate(consumers, join.filters()), tree.rowCount())
                         .addFilter(join.filters());
             case JoinTree.PartialAggregation partial -> {
-                Aggregation aggregation = new Aggregation(List.copyOf(partial.keys()), measures);
+                padsStates = partial.isPadded();
+                Aggregation aggregation = new Aggregation(
+                        List.copyOf(partial.keys()),
+                        padsStates ? concatenate(measures, List.of(COUNT_ROWS)) : measures);
                 Subplan states = aggregation.addStep(
                         assembleTree(partial.input(), aggregation.getInputs()),
                         Aggregate.Step.PARTIAL,
@@ -184,9 +206,13 @@ final class JoinAssembler {
                 boolean emitsUnmatchedRows = isBuild ? type.emitsUnmatchedBuildRows() : type.emitsUnmatchedProbeRows();
                 List<Expression> nullFilters = new ArrayList<>();
                 for (KeyPair key : strategy.partitionKeys()) {
+                    double nullFraction =
+                            input.context().estimateValues(side.apply(key)).nullFraction();
                     if (!emitsUnmatchedRows
                             && !key.nullsEqual()
-                            && input.context().estimateValues(side.apply(key)).nullFraction() > MAX_NULL_KEY_FRACTION) {
+                            && (nullFraction > MAX_NULL_KEY_FRACTION
+                                    || Costs.isHotKey(
+                                            nullFraction, strategy.locality().taskCount()))) {
                         nullFilters.add(new Not(new IsNull(side.apply(key))));
                     }
                 }

@@ -1,17 +1,22 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
 import gangway.columnar.Batch;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
+import gangway.plan.node.JoinType;
+import gangway.plan.node.PlanNode;
 import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinGraph.Edge;
 import gangway.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -61,7 +66,8 @@ final class JoinEnumerator {
 
     JoinTree findBestTree() {
         List<JoinedSet> sets = new ArrayList<>();
-        for (Subplan input : graph.getInputs()) {
+        for (Subplan original : graph.getInputs()) {
+            Subplan input = removeIrrelevantDuplicates(original, 1L << sets.size());
             JoinedSet set = createSet(1L << sets.size(), input.rowCount());
             set.trees.add(
                     new JoinTree(set.inputs, new JoinTree.Input(input), input.locality(), input.rowCount(), 0, false));
@@ -79,6 +85,38 @@ final class JoinEnumerator {
                         + (aggregation == null
                                 ? 0
                                 : aggregation.estimateCost(context, tree.locality(), tree.rowCount()))));
+    }
+
+    /** A semi, anti or mark join needs each row of its right input once, so tasks drop the repetitions if there are many. */
+    private Subplan removeIrrelevantDuplicates(Subplan input, long set) {
+        List<Expression> keys = List.copyOf(new LinkedHashSet<>(input.columns()));
+        if (graph.getJoinType(set).emitsPairs()
+                || !graph.isReorderable()
+                || keys.isEmpty()
+                || input.rowCount() <= Batch.MAX_ROW_COUNT
+                || input.locality().keepsGroupsTogether(keys)
+                || !keys.stream().allMatch(key -> Predicates.areEqualValuesIdentical(key.type()))) {
+            return input;
+        }
+        double rowCount = estimatePartialRows(keys, input.rowCount(), input.locality());
+        return rowCount * MIN_AGGREGATION_REDUCTION <= input.rowCount()
+                ? new Aggregation(keys, List.of()).addStep(input, PlanNode.Aggregate.Step.PARTIAL, rowCount)
+                : input;
+    }
+
+    private double estimatePartialRows(List<? extends Expression> keys, double inputRowCount, Locality locality) {
+        double groupCount = context.estimateGroups(keys, inputRowCount);
+        if (locality.keepsGroupsTogether(keys)) {
+            return groupCount;
+        }
+        int tableCount = locality.taskCount() * Costs.estimatePartialTableCount(groupCount);
+        double rowCount = Cardinality.estimatePartialGroups(groupCount, inputRowCount, tableCount);
+        if (keys.size() > 1) {
+            return rowCount;
+        }
+        double groupsPerTable =
+                context.estimateValues(keys.getFirst()).estimateMaxDistinctCount(inputRowCount / tableCount);
+        return Math.min(rowCount, Math.max(groupCount, tableCount * groupsPerTable));
     }
 
     /** Returns null if there are too many sets or splits, or if they cannot be joined without a cross product. */
@@ -137,15 +175,10 @@ final class JoinEnumerator {
             keys.add(new Cardinality.KeyEstimate(
                     context.estimateValues(key.probe()), context.estimateValues(key.build())));
         }
-        // The periods of a key are taken to be disjoint, so that a value lies in at most one of them.
         double periodFraction = switch (edge.condition().periodSide()) {
             case NONE -> 1;
-            case PROBE ->
-                Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::probe), left.rowCount)
-                        / left.rowCount;
-            case BUILD ->
-                Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::build), right.rowCount)
-                        / right.rowCount;
+            case PROBE -> estimatePeriodFraction(left, Lists.transform(keys, Cardinality.KeyEstimate::probe), edge);
+            case BUILD -> estimatePeriodFraction(right, Lists.transform(keys, Cardinality.KeyEstimate::build), edge);
         };
         double rowCount = Cardinality.estimateJoin(
                 edge.condition().type(),
@@ -154,6 +187,15 @@ final class JoinEnumerator {
                 keys,
                 periodFraction < 1 ? periodFraction : edge.residualSelectivity());
         return new Split(left, right, edge, Cardinality.clampRowCount(rowCount * edge.filterSelectivity()));
+    }
+
+    /** The periods of a key are taken to be disjoint, so that a value lies in at most one, unless there are too few bounds for that. */
+    private double estimatePeriodFraction(JoinedSet periods, List<ColumnEstimate> keys, Edge edge) {
+        double periodsPerKey = periods.rowCount / Cardinality.estimateGroups(keys, periods.rowCount);
+        boolean mayBeDisjoint = Predicates.findColumns(edge.condition().residual()).stream()
+                .anyMatch(column -> JoinGraph.contains(periods.inputs, graph.getInput(column))
+                        && 2 * context.estimateValues(column).distinctCount() >= periodsPerKey);
+        return mayBeDisjoint ? 1 / periodsPerKey : 1;
     }
 
     /** All splits have the same result. Taking their least estimate makes it independent of the order of the inputs. */
@@ -195,8 +237,11 @@ final class JoinEnumerator {
                 if (probe.isAggregated() && build.isAggregated()) {
                     continue;
                 }
-                double rowCount = Cardinality.clampRowCount(
-                        set.rowCount * (probe.rowCount() / probeSet.rowCount) * (build.rowCount() / buildSet.rowCount));
+                double rowCount = Doubles.max(
+                        1,
+                        set.rowCount * (probe.rowCount() / probeSet.rowCount) * (build.rowCount() / buildSet.rowCount),
+                        condition.type() == JoinType.LEFT && build.isAggregated() ? probe.rowCount() : 0,
+                        condition.type() == JoinType.RIGHT && probe.isAggregated() ? build.rowCount() : 0);
                 JoinStrategies.Input probeInput =
                         new JoinStrategies.Input(probe.locality(), probe.rowCount(), probeSet.rowBytes);
                 JoinStrategies.Input buildInput =
@@ -225,7 +270,9 @@ final class JoinEnumerator {
         if (aggregation == null
                 || !canAggregateEarly
                 || set.inputs == graph.getAllInputs()
-                || graph.isAttachedInput(set.inputs)
+                || !graph.getJoinType(set.inputs).emitsPairs()
+                || (graph.isAttachedInput(set.inputs)
+                        && !aggregation.measures().stream().allMatch(PaddedStates::isSupported))
                 || !JoinGraph.contains(set.inputs, graph.findInputs(aggregation.getCallInputs()))) {
             return;
         }
@@ -233,27 +280,20 @@ final class JoinEnumerator {
         if (keys.isEmpty() || !keys.stream().allMatch(key -> Predicates.areEqualValuesIdentical(key.type()))) {
             return;
         }
-        double groupCount = context.estimateGroups(keys, set.rowCount);
         for (JoinTree tree : List.copyOf(set.trees)) {
             int taskCount = tree.locality().taskCount();
-            double rowCount = tree.locality().keepsGroupsTogether(keys)
-                    ? groupCount
-                    : Cardinality.estimatePartialGroups(groupCount, set.rowCount, taskCount);
-            if (keys.size() == 1) {
-                double groupsPerTask =
-                        context.estimateValues(keys.getFirst()).estimateMaxDistinctCount(set.rowCount / taskCount);
-                rowCount = Math.min(rowCount, Math.max(groupCount, taskCount * groupsPerTask));
-            }
+            double rowCount = estimatePartialRows(keys, set.rowCount, tree.locality());
             if (rowCount * MIN_AGGREGATION_REDUCTION <= set.rowCount && set.rowCount > Batch.MAX_ROW_COUNT) {
                 double work = Costs.estimateAggregation(
-                        set.rowCount,
-                        rowCount / taskCount,
-                        keys.size() + aggregation.measures().size());
+                                set.rowCount,
+                                rowCount / taskCount,
+                                keys.size() + aggregation.measures().size())
+                        + context.estimateTextHashing(keys, set.rowCount);
                 keepIfCheap(
                         set,
                         new JoinTree(
                                 set.inputs,
-                                new JoinTree.PartialAggregation(tree, keys),
+                                new JoinTree.PartialAggregation(tree, keys, graph.isAttachedInput(set.inputs)),
                                 tree.locality(),
                                 rowCount,
                                 tree.cost() + Costs.weighWork(work, 1.0 / taskCount),

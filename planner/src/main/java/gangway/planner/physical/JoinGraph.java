@@ -170,6 +170,12 @@ final class JoinGraph {
         return attachedInputs.containsKey(set);
     }
 
+    /** Returns the type of the join that adds {@code set}. */
+    JoinType getJoinType(long set) {
+        AttachedInput attached = attachedInputs.get(set);
+        return attached == null ? JoinType.INNER : attached.attachment.type;
+    }
+
     long findInputs(List<Expression> expressions) {
         return Predicates.findColumns(expressions).stream()
                 .mapToLong(this::getInput)

@@ -3,7 +3,6 @@ package gangway.planner.physical;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
@@ -22,7 +21,6 @@ import gangway.sql.algebra.QueryNode.Join;
 import gangway.sql.algebra.QueryNode.Mark;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,7 +45,14 @@ final class JoinGraphBuilder {
     private int joinCount;
 
     /** An input, whose {@code fields} have consecutive slots. */
-    record GraphInput(QueryNode node, List<ColumnReference> fields, int firstSlot) {
+    record GraphInput(int index, QueryNode node, List<ColumnReference> fields, int firstSlot) {
+        List<ColumnReference> selectFields(BitSet slots) {
+            return getSlots().stream()
+                    .filter(slots::get)
+                    .mapToObj(this::getField)
+                    .toList();
+        }
+
         BitSet getSlots() {
             BitSet slots = new BitSet();
             slots.set(firstSlot, firstSlot + fields.size());
@@ -115,40 +120,52 @@ final class JoinGraphBuilder {
         }
     }
 
-    /** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
+    /** Plans the inputs in order. Any scan, and any earlier input, may restrict an input to its keys. */
     private List<Subplan> planInputs(BitSet usedSlots, Map<Integer, ColumnReference> columnsBySlot) {
+        PlanContext context = planner.getContext();
         Stream<Expression> semiJoinConjuncts = attachments.values().stream()
                 .filter(attachment -> attachment.type() == JoinType.SEMI)
                 .flatMap(attachment -> attachment.conjuncts().stream());
         SemiJoinReducer reducer = new SemiJoinReducer(
-                Stream.concat(predicates.stream(), semiJoinConjuncts).toList());
-        Subplan[] plans = new Subplan[inputs.size()];
-        for (boolean isScan : List.of(true, false)) {
-            if (!isScan && Arrays.asList(plans).contains(null)) {
-                reducer.chooseSources();
-            }
-            for (int index = 0; index < plans.length; index++) {
-                GraphInput input = inputs.get(index);
-                Attachment attachment = attachments.get(index);
-                boolean isMarked = attachment != null && attachment.mark() != null;
-                if ((SemiJoinReducer.isRepeatable(input.node) && !isMarked) != isScan) {
-                    continue;
-                }
-                List<Integer> slots =
-                        input.getSlots().stream().filter(usedSlots::get).boxed().toList();
-                List<Expression> ownConjuncts =
-                        attachment == null || attachment.type() == JoinType.FULL ? List.of() : attachment.conjuncts();
-                Subplan plan = planner.planExpressions(
-                        isScan ? input.node : reducer.reduceInput(input, ownConjuncts, isMarked),
-                        Lists.transform(slots, input::getField));
-                Streams.forEachPair(slots.stream(), plan.columns().stream(), columnsBySlot::put);
-                plans[index] = plan;
-                if (isScan) {
-                    reducer.addSource(input, slots, plan);
-                }
+                context, Stream.concat(predicates.stream(), semiJoinConjuncts).toList());
+        boolean isReducible = inputs.size() > 1 && !planner.isRecursiveTerm();
+        if (isReducible) {
+            reducer.addScans(inputs, this::getOwnConjuncts);
+        }
+        List<Subplan> plans = new ArrayList<>();
+        Map<Integer, QueryNode> storedInputs = new HashMap<>();
+        for (GraphInput input : inputs) {
+            Attachment attachment = attachments.get(input.index);
+            QueryNode node = reducer.reduceInput(
+                    input, attachment == null ? JoinType.INNER : attachment.type(), getOwnConjuncts(input));
+            List<ColumnReference> fields = input.selectFields(usedSlots);
+            Subplan plan = planner.planExpressions(node, fields);
+            plans.add(plan);
+            if (isReducible && attachment == null && ScanEstimate.findEstimate(input.node, context) == null) {
+                reducer.addPlannedInput(
+                        input,
+                        PlannedRel.of(plan, fields),
+                        () -> storedInputs.computeIfAbsent(
+                                input.index, _ -> context.getSharedQueries().sharePlan(node, fields, plan)));
             }
         }
-        return List.of(plans);
+        for (GraphInput input : inputs) {
+            QueryNode reference = storedInputs.get(input.index);
+            if (reference != null) {
+                plans.set(input.index, planner.planExpressions(reference, input.selectFields(usedSlots)));
+            }
+            Streams.forEachPair(
+                    input.getSlots().stream().filter(usedSlots::get).boxed(),
+                    plans.get(input.index).columns().stream(),
+                    columnsBySlot::put);
+        }
+        return plans;
+    }
+
+    /** Returns the conjuncts, besides the graph's, without which a row of {@code input} has no effect on the result. */
+    private List<Expression> getOwnConjuncts(GraphInput input) {
+        Attachment attachment = attachments.get(input.index);
+        return attachment == null || attachment.type() == JoinType.FULL ? List.of() : attachment.conjuncts();
     }
 
     /** Returns the value of each field of {@code node}. */
@@ -212,7 +229,7 @@ final class JoinGraphBuilder {
     }
 
     private Map<Integer, Expression> addInput(QueryNode node) {
-        inputs.add(new GraphInput(node, QueryNodes.getOutputColumns(node), slotCount));
+        inputs.add(new GraphInput(inputs.size(), node, QueryNodes.getOutputColumns(node), slotCount));
         Map<Integer, Expression> fields = new HashMap<>();
         for (ColumnReference field : inputs.getLast().fields) {
             fields.put(field.index(), new ColumnReference(slotCount++, field.type()));

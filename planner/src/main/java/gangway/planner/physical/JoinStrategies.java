@@ -1,11 +1,14 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.expression.Expression;
+import gangway.expression.function.SpecialForms;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinStrategy.Movement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -205,14 +208,22 @@ final class JoinStrategies {
         return share;
     }
 
-    private static double estimateMovement(Input input, Movement movement, double largestKeyShare, int consumerCount) {
+    private double estimateMovement(Input input, Movement movement, double largestKeyShare, int consumerCount) {
         int producerCount = input.locality.taskCount();
         double transferWork = Costs.estimateTransfer(input.rowCount, input.rowBytes);
         return switch (movement) {
             case NONE -> 0;
             case GATHER -> Costs.estimateExchange(transferWork, producerCount, 1, 1);
             case BROADCAST -> Costs.estimateBroadcast(transferWork, producerCount, consumerCount);
-            case REPARTITION -> Costs.estimateExchange(transferWork, producerCount, consumerCount, largestKeyShare);
+            case REPARTITION ->
+                Costs.estimateExchange(
+                        transferWork
+                                + context.estimateTextHashing(
+                                                Lists.transform(condition.keys(), KeyPair::probe), input.rowCount)
+                                        / 2,
+                        producerCount,
+                        consumerCount,
+                        largestKeyShare);
         };
     }
 
@@ -242,7 +253,7 @@ final class JoinStrategies {
         return switch (condition.type()) {
             case LEFT, SEMI, ANTI, MARK, NULL_AWARE_MARK -> probeLocality.shareStage(buildLocality);
             case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> buildLocality.shareStage(probeLocality);
-            case FULL -> probeLocality.shareStage(buildLocality).withKeys(List.of());
+            case FULL -> probeLocality.shareStage(buildLocality).withKeys(mergeKeys(probeLocality, buildLocality));
             case INNER -> {
                 Locality locality = probeLocality.shareStage(buildLocality);
                 for (KeyPair key : condition.keys()) {
@@ -251,5 +262,22 @@ final class JoinStrategies {
                 yield locality;
             }
         };
+    }
+
+    /** Returns the partitioning key of a full join's output: the {@code coalesce} of each key column's two sides. */
+    private List<Set<Expression>> mergeKeys(Locality probeLocality, Locality buildLocality) {
+        List<Set<Expression>> keys = new ArrayList<>();
+        Streams.forEachPair(probeLocality.keys().stream(), buildLocality.keys().stream(), (probeKeys, buildKeys) -> {
+            keys.add(new HashSet<>());
+            for (KeyPair key : condition.keys()) {
+                if (probeKeys.contains(key.probe())
+                        && buildKeys.contains(key.build())
+                        && key.probe().type().equals(key.build().type())) {
+                    keys.getLast().add(SpecialForms.createCoalesce(List.of(key.probe(), key.build())));
+                    keys.getLast().add(SpecialForms.createCoalesce(List.of(key.build(), key.probe())));
+                }
+            }
+        });
+        return keys.stream().anyMatch(Set::isEmpty) ? List.of() : keys;
     }
 }

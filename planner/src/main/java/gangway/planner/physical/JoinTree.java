@@ -20,6 +20,6 @@ record JoinTree(long inputs, Operator operator, Locality locality, double rowCou
             JoinTree probe, JoinTree build, JoinCondition condition, JoinStrategy strategy, List<Expression> filters)
             implements Operator {}
 
-    /** The partial step of the aggregation above the joins, grouped by all columns that are needed later. */
-    record PartialAggregation(JoinTree input, List<ColumnReference> keys) implements Operator {}
+    /** The partial step of the aggregation above the joins, grouped by all columns that are needed later. {@code isPadded} tells whether it is the right input of a left join. */
+    record PartialAggregation(JoinTree input, List<ColumnReference> keys, boolean isPadded) implements Operator {}
 }

@@ -24,8 +24,10 @@ import gangway.sql.algebra.QueryNode;
 import gangway.sql.analysis.AnalyzedStatement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Optimizes an analyzed statement. */
 public final class PhysicalPlanner {
@@ -39,13 +41,18 @@ public final class PhysicalPlanner {
      */
     public static PlanTemplate planStatement(
             AnalyzedStatement statement, Bindings bindings, DataLayout layout, boolean assumesColocation) {
-        // The rows of an INSERT may be many, and there is nothing to optimize in them.
-        LogicalPlan logicalPlan = statement.tree() instanceof QueryNode.Rows rows
-                ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows))
-                : LogicalRewriter.rewriteQuery(statement.tree(), statement.outputs());
-        PlanContext context = new PlanContext(logicalPlan, bindings, layout);
-        Subplan plan = new RelPlanner(context, new SourcePlanner(context, assumesColocation))
-                .planExpressions(logicalPlan.root(), statement.outputs());
+        Set<Integer> unsharedIds = new HashSet<>();
+        PlanContext context;
+        Subplan plan;
+        do {
+            // The rows of an INSERT may be many, and there is nothing to optimize in them.
+            LogicalPlan logicalPlan = statement.tree() instanceof QueryNode.Rows rows
+                    ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows))
+                    : LogicalRewriter.rewriteQuery(statement.tree(), statement.outputs(), unsharedIds);
+            context = new PlanContext(logicalPlan, bindings, layout);
+            plan = new RelPlanner(context, new SourcePlanner(context, assumesColocation))
+                    .planExpressions(logicalPlan.root(), statement.outputs());
+        } while (unsharedIds.addAll(context.getSharedQueries().getCheapIds()));
         AnalyzedStatement.Write write = statement.write();
         if (write == null || write.operation() == TableWrite.Operation.INSERT) {
             plan.finishStage(new Partitioning.Result());

@@ -1,6 +1,7 @@
 package gangway.planner.physical;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -10,6 +11,7 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
+import gangway.planner.cost.Costs;
 import gangway.planner.cost.Selectivity;
 import gangway.planner.rewrite.LogicalPlan;
 import gangway.planner.scan.SplitPredicate;
@@ -103,6 +105,17 @@ final class PlanContext {
                 keys.stream().map(this::estimateValues).toList(), rowCount);
     }
 
+    /** Returns the work of hashing the strings among {@code keys} in {@code rowCount} rows. */
+    double estimateTextHashing(List<? extends Expression> keys, double rowCount) {
+        double work = 0;
+        for (Expression key : keys) {
+            if (key.type().getRepresentation() == TypeKind.Representation.TEXT) {
+                work += Costs.estimateTextKeys(rowCount, estimateValues(key).domainSize(), 1);
+            }
+        }
+        return work;
+    }
+
     double estimateRowBytes(Collection<? extends Expression> columns) {
         return columns.stream()
                 .mapToDouble(column -> estimateValues(column).byteCount())
@@ -132,8 +145,17 @@ final class PlanContext {
     }
 
     BoundScan addScan(TableDefinition table, List<ScanColumn> columns, Expression predicate) {
-        scans.add(new ScanTemplate(scans.size(), table, columns, predicate).bindValues(bindings, layout));
+        scans.add(bindScan(table, columns, predicate));
         return scans.getLast();
+    }
+
+    /** Returns the scan that {@link #addScan} would add. */
+    BoundScan bindScan(TableDefinition table, List<ScanColumn> columns, Expression predicate) {
+        return new ScanTemplate(scans.size(), table, columns, predicate).bindValues(bindings, layout);
+    }
+
+    ColumnEstimate estimateStoredColumn(ScanTemplate scan, int columnIndex) {
+        return scan.estimateColumn(columnIndex, layout);
     }
 
     List<ColumnReference> createScanColumns(ScanTemplate scan) {
@@ -156,6 +178,10 @@ final class PlanContext {
     int addStage(StageTemplate stage) {
         stages.add(stage);
         return stages.size() - 1;
+    }
+
+    double sumFinishedWork() {
+        return stages.stream().mapToDouble(StageTemplate::work).sum();
     }
 
     PlanTemplate buildTemplate(@Nullable WriteTemplate write) {

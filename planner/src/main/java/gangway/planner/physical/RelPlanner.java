@@ -64,6 +64,14 @@ final class RelPlanner {
         this.isRecursiveTerm = isRecursiveTerm;
     }
 
+    PlanContext getContext() {
+        return context;
+    }
+
+    boolean isRecursiveTerm() {
+        return isRecursiveTerm;
+    }
+
     /** Returns a plan with one column for each of {@code expressions}, which refer to the fields of {@code node}. */
     Subplan planExpressions(QueryNode node, List<? extends Expression> expressions) {
         PlannedRel input = planFields(node, QueryNodes.getColumnIds(expressions));

@@ -1,176 +1,273 @@
 package gangway.planner.physical;
 
-import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import gangway.expression.ComparisonOperator;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Comparison;
-import gangway.plan.catalog.TableDefinition;
-import gangway.planner.cost.ColumnEstimate;
+import gangway.plan.node.JoinType;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinGraphBuilder.GraphInput;
 import gangway.sql.algebra.QueryNode;
-import gangway.sql.algebra.QueryNode.Aggregate;
-import gangway.sql.algebra.QueryNode.Extend;
-import gangway.sql.algebra.QueryNode.Filter;
-import gangway.sql.algebra.QueryNode.Join;
-import gangway.sql.algebra.QueryNode.Scan;
-import gangway.sql.algebra.QueryNode.Union;
-import gangway.sql.algebra.QueryNode.Window;
 import gangway.sql.algebra.QueryNodes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
- * Restricts a grouped input of a join graph to the keys of a selective input, so that it does not compute groups which
- * the joins would discard. A decorrelated subquery is the usual case: it aggregates a whole table, although the outer
- * query needs a few groups. Columns are the slots of {@link JoinGraphBuilder}.
+ * Restricts the scans below an input of a join graph to the keys of a selective input, where no runtime filter can: before an
+ * exchange, or on a side that must be built. The rows that the joins would discard are then neither shuffled nor grouped.
+ * Columns are the slots of {@link JoinGraphBuilder}. See journal/key-transfer.md.
  */
 final class SemiJoinReducer {
-    /** The greatest fraction of a key's values that the selective input may have. */
-    private static final double MAX_KEY_FRACTION = 0.1;
 
-    /** The work that discarding one row early is taken to save, against which a second scan is weighed. */
-    private static final double SAVED_ROW_WORK = 5;
+    /** The work that each operator is taken to spend on a row, and that of testing a row against the keys. */
+    private static final double SHUFFLED_ROW_WORK = 20;
 
+    private static final double GROUPED_ROW_WORK = 10;
+    private static final double SORTED_ROW_WORK = 50;
+    private static final double TESTED_ROW_WORK = 2;
+
+    /** Each of those operators does this much more work for a text key. */
+    private static final double TEXT_FACTOR = 2;
+
+    /** Bounds the size of the plan, because each use of a source repeats its scans. */
+    private static final int MAX_SOURCE_SCAN_COUNT = 4;
+
+    private final PlanContext context;
     private final List<Expression> graphConjuncts;
-    private final Map<Integer, KeySource> sourcesBySlot = new LinkedHashMap<>();
-
-    private final Map<Integer, KeySource> scansBySlot = new LinkedHashMap<>();
-
-    /** A column of a repeatable input. {@code keyFraction} is the part of its possible values that occurs. */
-    private record KeySource(QueryNode node, ColumnReference field, Subplan plan, double keyFraction) {}
+    private final List<KeySource> sources = new ArrayList<>();
+    private final IdentityHashMap<GraphInput, Map<Integer, BitSet>> equalSlotsByInput = new IdentityHashMap<>();
 
     /** Creates a reducer for a graph in which each result row stems from rows that satisfy {@code conjuncts}. */
-    SemiJoinReducer(List<Expression> conjuncts) {
+    SemiJoinReducer(PlanContext context, List<Expression> conjuncts) {
+        this.context = context;
         graphConjuncts = conjuncts;
     }
 
-    private static MutableGraph<Integer> connectSlots(List<Expression> conjuncts) {
+    /**
+     * Adds the scans among {@code inputs} as sources, smallest first. Each is restricted by the earlier ones, since a table may become selective
+     * only through those that it joins.
+     *
+     * @param ownConjuncts further conjuncts without which a row of an input has no effect on the result
+     */
+    void addScans(List<GraphInput> inputs, Function<GraphInput, List<Expression>> ownConjuncts) {
+        IdentityHashMap<GraphInput, ScanEstimate> scans = new IdentityHashMap<>();
+        List<KeySource> pending = new ArrayList<>();
+        for (GraphInput input : inputs) {
+            ScanEstimate scan = ScanEstimate.findEstimate(input.node(), context);
+            if (scan != null) {
+                scans.put(input, scan);
+                pending.add(KeySource.fromScan(input, scan));
+            }
+        }
+        while (!pending.isEmpty()) {
+            pending.sort(Comparator.comparingDouble(KeySource::rowCount));
+            KeySource smallest = pending.removeFirst();
+            sources.add(smallest);
+            pending.replaceAll(target -> restrictSource(
+                    target, requireNonNull(scans.get(target.input())), smallest, ownConjuncts.apply(target.input())));
+        }
+    }
+
+    /** Adds a planned input as a source. {@code storedRows} is called only if the source is used. */
+    void addPlannedInput(GraphInput input, PlannedRel planned, Supplier<QueryNode> storedRows) {
+        Subplan plan = planned.plan();
+        sources.add(new KeySource(
+                input,
+                storedRows,
+                plan.rowCount(),
+                Costs.STAGE_WORK + 4 * Costs.estimateTransfer(plan.rowCount(), plan.getRowBytes()),
+                1,
+                field -> context.estimateValues(planned.resolveFields(field)).distinctCount(),
+                field -> context.estimateValues(planned.resolveFields(field)).domainSize()));
+    }
+
+    /**
+     * Returns the node of {@code input}, with a semi join above each scan for which that pays off.
+     *
+     * @param joinType of the join that attaches {@code input}, or {@code INNER}
+     */
+    QueryNode reduceInput(GraphInput input, JoinType joinType, List<Expression> ownConjuncts) {
+        List<Key> keys = sources.stream()
+                .flatMap(source -> findKeys(source, input, ownConjuncts).stream())
+                .toList();
+        // The small side of an inner join is broadcast, and then filters the scan by itself.
+        return reduceNode(input.node(), keys, joinType == JoinType.INNER ? 0 : SHUFFLED_ROW_WORK, !joinType.hasMark());
+    }
+
+    /** The equality of a node's {@code field} with the {@code sourceField} of {@code source}. */
+    private record Key(ColumnReference field, KeySource source, ColumnReference sourceField) {
+        double countMatches(ScanEstimate scan) {
+            return scan.countMatches(source.estimateKeyFraction(sourceField, scan, field));
+        }
+
+        double estimateWork(ScanEstimate scan) {
+            return source.estimateSemiJoinWork(sourceField, scan, field);
+        }
+
+        double estimateSavedWork(ScanEstimate scan, double rowWork) {
+            double rowCount = scan.bound().rowCount();
+            double factor = field.type().getRepresentation() == TypeKind.Representation.TEXT ? TEXT_FACTOR : 1;
+            return factor * (rowWork * (rowCount - countMatches(scan)) - TESTED_ROW_WORK * rowCount)
+                    - estimateWork(scan)
+                    - Costs.STAGE_WORK;
+        }
+
+        QueryNode addSemiJoin(QueryNode node, PlanContext context) {
+            return source.addSemiJoin(sourceField, node, field, context.getAllocator());
+        }
+    }
+
+    private KeySource restrictSource(
+            KeySource target, ScanEstimate scan, KeySource source, List<Expression> ownConjuncts) {
+        return findKeys(source, target.input(), ownConjuncts).stream()
+                .min(Comparator.comparingDouble(key -> key.countMatches(scan)))
+                .filter(key -> 2 * key.countMatches(scan) < target.rowCount()
+                        && target.scanCount() + source.scanCount() <= MAX_SOURCE_SCAN_COUNT)
+                .map(key -> new KeySource(
+                        target.input(),
+                        () -> key.addSemiJoin(target.rows().get(), context),
+                        Cardinality.clampRowCount(key.countMatches(scan)),
+                        target.work() * (1 + key.countMatches(scan) / target.rowCount()) / 2 + key.estimateWork(scan),
+                        target.scanCount() + source.scanCount(),
+                        target.valueCounts(),
+                        target.domainSizes()))
+                .orElse(target);
+    }
+
+    private List<Key> findKeys(KeySource source, GraphInput target, List<Expression> ownConjuncts) {
+        List<Key> keys = new ArrayList<>();
+        if (source.input().index() == target.index()) {
+            return keys;
+        }
+        for (Map.Entry<Integer, BitSet> entry : equalSlotsByInput
+                .computeIfAbsent(target, _ -> findEqualSlots(target, ownConjuncts))
+                .entrySet()) {
+            source.input().getSlots().stream()
+                    .filter(entry.getValue()::get)
+                    .forEach(slot -> keys.add(new Key(
+                            target.getField(entry.getKey()),
+                            source,
+                            source.input().getField(slot))));
+        }
+        return keys;
+    }
+
+    /** Returns, for the slots of {@code input}, the slots that equal each in every row that affects the result. */
+    private Map<Integer, BitSet> findEqualSlots(GraphInput input, List<Expression> ownConjuncts) {
         MutableGraph<Integer> slots =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
-        for (Expression conjunct : conjuncts) {
+        for (Expression conjunct : Iterables.concat(graphConjuncts, ownConjuncts)) {
             if (KeyPair.fromConjunct(conjunct)
                             instanceof KeyPair(ColumnReference left, ColumnReference right, boolean nullsEqual)
                     && !nullsEqual) {
                 slots.putEdge(left.index(), right.index());
             }
         }
-        return slots;
-    }
-
-    /** Returns whether {@code node} is a filtered scan, which gives the same rows when it is evaluated again. */
-    static boolean isRepeatable(QueryNode node) {
-        return node instanceof Scan
-                || ((node instanceof Filter || node instanceof Extend)
-                        && QueryNodes.isDeterministic(node)
-                        && isRepeatable(QueryNodes.getInputs(node).getFirst()));
-    }
-
-    /** Offers the columns of a repeatable input. Those in which only a small part of the possible values occurs become sources. */
-    void addSource(GraphInput input, List<Integer> slots, Subplan plan) {
-        Streams.forEachPair(slots.stream(), plan.columns().stream(), (slot, column) -> {
-            ColumnEstimate estimate = plan.context().estimateValues(column);
-            scansBySlot.put(
-                    slot,
-                    new KeySource(input.node(), input.getField(slot), plan, plan.rowCount() / estimate.domainSize()));
-        });
-    }
-
-    /** Chooses the sources, after all inputs were offered. A table may become selective only through the dimensions that it joins. */
-    void chooseSources() {
-        MutableGraph<Integer> equalSlots = connectSlots(graphConjuncts);
-        scansBySlot.keySet().forEach(equalSlots::addNode);
-        Map<Integer, KeySource> selective =
-                Map.copyOf(Maps.filterValues(scansBySlot, scan -> scan.keyFraction <= MAX_KEY_FRACTION));
-        scansBySlot.forEach((slot, scan) -> {
-            KeySource source = scan;
-            for (Map.Entry<Integer, KeySource> sibling : scansBySlot.entrySet()) {
-                if (sibling.getKey().equals(slot)
-                        || !sibling.getValue().plan.columns().equals(scan.plan.columns())) {
-                    continue;
-                }
-                for (int joinedSlot : equalSlots.adjacentNodes(sibling.getKey())) {
-                    KeySource dimension = selective.get(joinedSlot);
-                    if (dimension != null && dimension.plan.work() < scan.plan.work()) {
-                        source = new KeySource(
-                                joinKeys(source.node, sibling.getValue().field, dimension),
-                                scan.field,
-                                scan.plan,
-                                source.keyFraction * dimension.keyFraction);
-                    }
-                }
-            }
-            if (source.keyFraction <= MAX_KEY_FRACTION) {
-                sourcesBySlot.put(slot, source);
-            }
-        });
+        Map<Integer, BitSet> equalSlots = new LinkedHashMap<>();
+        input.getSlots().stream()
+                .filter(slots.nodes()::contains)
+                .forEach(slot -> Graphs.reachableNodes(slots, slot)
+                        .forEach(equalSlots.computeIfAbsent(slot, _ -> new BitSet())::set));
+        return equalSlots;
     }
 
     /**
-     * Returns the node of {@code input} with a semi join below its aggregation or window for each source that pays off.
+     * Adds the semi joins below {@code node}.
      *
-     * @param ownConjuncts further conjuncts without which a row of {@code input} has no effect on the result
-     * @param isBuilt whether the input can only be a build side, so that it pays to restrict it even if it is not grouped
+     * @param rowWork what the operators above {@code node} spend on each of its rows
+     * @param hasRuntimeFilter whether the join filters {@code node} by itself, if no exchange separates them
      */
-    QueryNode reduceInput(GraphInput input, List<Expression> ownConjuncts, boolean isBuilt) {
-        MutableGraph<Integer> equalSlots = connectSlots(QueryNodes.concatenate(graphConjuncts, ownConjuncts));
-        QueryNode reduced = input.node();
-        for (Map.Entry<Integer, KeySource> entry : sourcesBySlot.entrySet()) {
-            equalSlots.addNode(entry.getKey());
-            for (int slot : Graphs.reachableNodes(equalSlots, entry.getKey())) {
-                if (input.getSlots().get(slot)) {
-                    reduced = addSemiJoin(reduced, input.getField(slot), entry.getValue(), isBuilt);
-                }
-            }
-        }
-        return reduced;
-    }
-
-    private static QueryNode addSemiJoin(QueryNode node, ColumnReference field, KeySource source, boolean isBuilt) {
-        if (source.plan.work() > SAVED_ROW_WORK * countStoredRows(node, source.plan.context())) {
+    private QueryNode reduceNode(QueryNode node, List<Key> keys, double rowWork, boolean hasRuntimeFilter) {
+        if (keys.isEmpty() || !QueryNodes.isDeterministic(node)) {
             return node;
         }
-        QueryNode reduced = reduceGroups(node, field, source);
-        return reduced != null ? reduced : isBuilt ? joinKeys(node, field, source) : node;
-    }
-
-    /** Returns null unless {@code field} is a key of an aggregation or a window. */
-    private static @Nullable QueryNode reduceGroups(QueryNode node, ColumnReference field, KeySource source) {
-        Expression value = QueryNodes.getDefinedColumns(node).contains(field)
-                ? QueryNodes.getDerivedColumns(node).get(field)
-                : field;
-        if (!(node instanceof QueryNode.Unary unary && value instanceof ColumnReference inputField)) {
-            return null;
+        ScanEstimate scan = node instanceof QueryNode.Extend ? null : ScanEstimate.findEstimate(node, context);
+        if (scan != null) {
+            Key best = Collections.max(keys, Comparator.comparingDouble(key -> key.estimateSavedWork(scan, rowWork)));
+            boolean staysInPlace = scan.isPartitionedBy(Lists.transform(keys, Key::field));
+            return best.estimateSavedWork(scan, rowWork) <= 0 || (hasRuntimeFilter && staysInPlace)
+                    ? node
+                    : best.addSemiJoin(node, context);
         }
-        boolean isGroupKey = node instanceof Aggregate
-                || (node instanceof Window window && window.partitionBy().contains(field));
-        QueryNode input = isGroupKey || node instanceof Filter || node instanceof Extend
-                ? reduceGroups(unary.input(), inputField, source)
-                : null;
-        if (input == null && isGroupKey) {
-            input = joinKeys(unary.input(), inputField, source);
+        return switch (node) {
+            // A union of one branch holds the keys of a source. Restricting those in turn might never end.
+            case QueryNode.Union union
+            when union.inputs().size() > 1 ->
+                new QueryNode.Union(
+                        Streams.zip(
+                                        union.inputs().stream(),
+                                        union.rows().stream(),
+                                        (input, row) -> reduceNode(
+                                                input,
+                                                mapKeys(keys, QueryNodes.mapColumns(union.columns(), row), input),
+                                                rowWork,
+                                                hasRuntimeFilter))
+                                .toList(),
+                        union.columns(),
+                        union.rows());
+            case QueryNode.Filter _, QueryNode.Extend _ -> reduceInputs(node, keys, rowWork, hasRuntimeFilter);
+            case QueryNode.Aggregate _ -> reduceInputs(node, keys, rowWork + GROUPED_ROW_WORK, hasRuntimeFilter);
+            case QueryNode.Window window ->
+                reduceInputs(
+                        node,
+                        keys.stream()
+                                .filter(key -> window.partitionBy().contains(key.field))
+                                .toList(),
+                        rowWork + SORTED_ROW_WORK,
+                        hasRuntimeFilter);
+            case QueryNode.Join join
+            when join.kind() == QueryNode.Join.Kind.INNER ->
+                reduceInputs(node, keys, rowWork, /* hasRuntimeFilter= */ false);
+            case QueryNode.Join join
+            when join.kind() != QueryNode.Join.Kind.FULL ->
+                new QueryNode.Join(
+                        join.kind(),
+                        reduceNode(
+                                join.left(),
+                                mapKeys(keys, Map.of(), join.left()),
+                                rowWork,
+                                /* hasRuntimeFilter= */ false),
+                        join.right(),
+                        join.condition());
+            default -> node;
+        };
+    }
+
+    private QueryNode reduceInputs(QueryNode node, List<Key> keys, double rowWork, boolean hasRuntimeFilter) {
+        return QueryNodes.mapNode(
+                node,
+                input -> reduceNode(
+                        input, mapKeys(keys, QueryNodes.getDerivedColumns(node), input), rowWork, hasRuntimeFilter),
+                UnaryOperator.identity());
+    }
+
+    /** Returns those of {@code keys} that are columns of {@code input}, directly or by {@code valuesByColumn}. */
+    private static List<Key> mapKeys(List<Key> keys, Map<ColumnReference, Expression> valuesByColumn, QueryNode input) {
+        BitSet inputIds = QueryNodes.getOutputIds(input);
+        List<Key> mapped = new ArrayList<>();
+        for (Key key : keys) {
+            if (valuesByColumn.getOrDefault(key.field, key.field) instanceof ColumnReference field
+                    && inputIds.get(field.index())) {
+                mapped.add(new Key(field, key.source, key.sourceField));
+            }
         }
-        return input == null ? null : QueryNodes.replaceInput(unary, input);
-    }
-
-    private static QueryNode joinKeys(QueryNode node, ColumnReference field, KeySource source) {
-        // The node may hold a copy of the source, so a union of one branch gives the key a new id.
-        ColumnReference key = source.plan.context().getAllocator().createColumn(source.field.type());
-        QueryNode keys = new Union(List.of(source.node), List.of(key), List.of(List.of(source.field)));
-        return new Join(Join.Kind.SEMI, node, keys, new Comparison(ComparisonOperator.EQUAL, field, key));
-    }
-
-    private static double countStoredRows(QueryNode node, PlanContext context) {
-        return node instanceof Scan scan && scan.table() instanceof TableDefinition table
-                ? (double) context.getRowCount(table)
-                : QueryNodes.getInputs(node).stream()
-                        .mapToDouble(input -> countStoredRows(input, context))
-                        .sum();
+        return mapped;
     }
 }

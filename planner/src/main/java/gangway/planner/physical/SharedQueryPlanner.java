@@ -12,18 +12,25 @@ import gangway.planner.cost.Costs;
 import gangway.planner.rewrite.LogicalPlan;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.Repeatability;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Plans each shared query once, and its references as scans of the stored rows. Those stay on the workers that computed them,
  * so a reference keeps the query's partitioning.
  */
 final class SharedQueryPlanner {
+    /** Stored rows are written and read, and often shuffled again, because their readers cannot scan a sharded table. */
+    private static final int TRANSFERS_PER_STORED_ROW = 4;
+
     private final Map<Integer, Subplan> plansById = new HashMap<>();
+    private final Set<Integer> cheapIds = new HashSet<>();
 
     /** The shared queries that read the work table of a recursion, in dependency order. */
     private final ListMultimap<Integer, Integer> idsByRecursion = ArrayListMultimap.create();
@@ -31,7 +38,7 @@ final class SharedQueryPlanner {
     private final Map<Integer, LogicalPlan.SharedQuery> queriesById;
 
     SharedQueryPlanner(Map<Integer, LogicalPlan.SharedQuery> queriesById) {
-        this.queriesById = queriesById;
+        this.queriesById = new HashMap<>(queriesById);
     }
 
     /** Returns the ids of the recursions outside {@code node} whose work tables it reads, directly or through shared queries. */
@@ -55,13 +62,15 @@ final class SharedQueryPlanner {
         BitSet recursionIds = findEnclosingRecursions(reference);
         Subplan query = plansById.get(id);
         if (query == null) {
+            double earlierWork = planner.getContext().sumFinishedWork();
             query = planner.planExpressions(definition.root(), definition.columns())
                     .forbidReplication();
+            if (isCheap(definition.root(), query, query.work() + query.context().sumFinishedWork() - earlierWork)) {
+                cheapIds.add(id);
+            }
             plansById.put(id, query);
             if (recursionIds.isEmpty()) {
-                PlanNode root =
-                        new PlanNode.Materialize(id, query.node(), new PlanNode.ValuesList(List.of(), List.of()));
-                query.addNode(root, query.columns(), query.rowCount(), 0).finishStage(new Partitioning.Broadcast());
+                addMaterializedStage(id, query);
             } else {
                 idsByRecursion.put(recursionIds.length() - 1, id); // The innermost recursion has the greatest id.
             }
@@ -73,6 +82,34 @@ final class SharedQueryPlanner {
         return rows.locality().isPartitioned() || !recursionIds.isEmpty()
                 ? rows
                 : rows.broadcastRows().forbidReplication();
+    }
+
+    /** Returns the ids of the planned queries that each reference had better evaluate for itself. */
+    Set<Integer> getCheapIds() {
+        return cheapIds;
+    }
+
+    private static boolean isCheap(QueryNode query, Subplan plan, double work) {
+        return work
+                        < Costs.STAGE_WORK
+                                + TRANSFERS_PER_STORED_ROW * Costs.estimateTransfer(plan.rowCount(), plan.getRowBytes())
+                && QueryNodes.listNodes(query).stream()
+                        .noneMatch(node -> node instanceof QueryNode.Aggregate || node instanceof QueryNode.Window)
+                && Repeatability.isRepeatable(query);
+    }
+
+    /** Stores the rows of {@code plan}, which computes the {@code fields} of {@code node}, and returns a reference to them. */
+    QueryNode sharePlan(QueryNode node, List<ColumnReference> fields, Subplan plan) {
+        int id = 1 + queriesById.keySet().stream().max(Integer::compare).orElse(0);
+        queriesById.put(id, new LogicalPlan.SharedQuery(node, fields));
+        plansById.put(id, plan.forbidReplication());
+        addMaterializedStage(id, plan.forbidReplication());
+        return new QueryNode.SharedScan(id, fields, fields);
+    }
+
+    private static void addMaterializedStage(int id, Subplan query) {
+        PlanNode root = new PlanNode.Materialize(id, query.node(), new PlanNode.ValuesList(List.of(), List.of()));
+        query.addNode(root, query.columns(), query.rowCount(), 0).finishStage(new Partitioning.Broadcast());
     }
 
     /** Makes each iteration of {@code step} first store the shared queries that read its work table. */

@@ -8,6 +8,7 @@ import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.InList;
@@ -18,34 +19,130 @@ import gangway.expression.Expressions;
 import gangway.expression.function.RowFailures;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.Conjuncts;
+import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Expand;
+import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
 import gangway.sql.algebra.QueryNode.Join;
+import gangway.sql.algebra.QueryNode.Mark;
+import gangway.sql.algebra.QueryNode.Union;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.Repeatability;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives an inner join on {@code a.x = b.x OR a.y = b.y} hash keys, without which it would test every pair of rows. Both inputs get
- * one copy of each row for each disjunct. Copy i joins on the equality of disjunct i, and omits the pairs of earlier disjuncts.
+ * Gives a join on {@code a.x = b.x OR a.y = b.y} hash keys, without which it would test every pair of rows.
+ *
+ * <p>Both inputs of an inner join get one copy of each row for each disjunct. Copy i joins on the equality of disjunct i, and omits
+ * the pairs of earlier disjuncts. A semi, anti or mark join becomes one join for each disjunct, and a left join becomes the union of an
+ * inner and an anti join.
  */
 final class DisjunctiveJoins {
     private static final int MAX_DISJUNCT_COUNT = 8;
+
+    /** Keeps a chain of such joins from growing exponentially. */
+    private static final int MAX_REPEATED_NODE_COUNT = 64;
 
     private DisjunctiveJoins() {}
 
     static QueryNode addHashKeys(QueryNode original, ColumnAllocator allocator) {
         QueryNode node = QueryNodes.mapNode(original, input -> addHashKeys(input, allocator), UnaryOperator.identity());
-        if (!(node instanceof Join join)
-                || join.kind() != Join.Kind.INNER
-                || !QueryNodes.isDeterministic(join)
-                || findEquality(join.condition(), join) != null) {
+        if (node instanceof Mark mark && mark.membershipTest() == null) {
+            Join search = new Join(Join.Kind.SEMI, mark.left(), mark.right(), mark.condition());
+            Disjunction disjunction = findDisjunction(search);
+            return disjunction != null && canRepeat(mark.right())
+                    ? markMatches(search, disjunction, mark.mark(), allocator)
+                    : node;
+        }
+        if (!(node instanceof Join join)) {
             return node;
+        }
+        Disjunction disjunction = findDisjunction(join);
+        if (disjunction == null) {
+            return node;
+        }
+        if (join.kind() == Join.Kind.INNER) {
+            return joinPairs(join, disjunction, allocator);
+        }
+        if (!canRepeat(join.right())) {
+            return node;
+        }
+        return switch (join.kind()) {
+            case ANTI -> removeMatches(join, disjunction);
+            case SEMI -> {
+                ColumnReference mark = allocator.createColumn(DataType.BOOLEAN);
+                yield new Filter(markMatches(join, disjunction, mark, allocator), mark);
+            }
+            case LEFT -> canRepeat(join.left()) ? splitLeftJoin(join, disjunction, allocator) : node;
+            case INNER, FULL -> node;
+        };
+    }
+
+    /** A join condition: one of {@code disjuncts}, each of which has an equality, and all of {@code otherConjuncts}. */
+    private record Disjunction(List<Expression> disjuncts, List<Expression> otherConjuncts) {
+        List<Expression> listConditions() {
+            return Lists.transform(
+                    disjuncts,
+                    disjunct -> Expressions.combineConjuncts(
+                            QueryNodes.concatenate(Expressions.splitConjuncts(disjunct), otherConjuncts)));
+        }
+    }
+
+    private static boolean canRepeat(QueryNode node) {
+        List<QueryNode> nodes = QueryNodes.listNodes(node);
+        return nodes.size() <= MAX_REPEATED_NODE_COUNT
+                && nodes.stream().noneMatch(QueryNode.WorkTable.class::isInstance)
+                && Repeatability.isRepeatable(node);
+    }
+
+    private static QueryNode joinPairs(Join join, Disjunction disjunction, ColumnAllocator allocator) {
+        return QueryNodes.addFilter(joinCopies(join, disjunction.disjuncts, allocator), disjunction.otherConjuncts);
+    }
+
+    private static QueryNode removeMatches(Join join, Disjunction disjunction) {
+        QueryNode remaining = join.left();
+        for (Expression condition : disjunction.listConditions()) {
+            remaining = new Join(Join.Kind.ANTI, remaining, join.right(), condition);
+        }
+        return remaining;
+    }
+
+    private static QueryNode markMatches(
+            Join join, Disjunction disjunction, ColumnReference result, ColumnAllocator allocator) {
+        QueryNode marked = join.left();
+        List<Expression> marks = new ArrayList<>();
+        for (Expression condition : disjunction.listConditions()) {
+            ColumnReference mark = allocator.createColumn(DataType.BOOLEAN);
+            marked = new Mark(marked, join.right(), condition, null, mark);
+            marks.add(mark);
+        }
+        return new Extend(marked, List.of(new Definition<>(result, new Or(marks))));
+    }
+
+    private static QueryNode splitLeftJoin(Join join, Disjunction disjunction, ColumnAllocator allocator) {
+        List<ColumnReference> columns =
+                QueryNodes.getOutputColumns(join).stream().distinct().toList();
+        BitSet leftIds = QueryNodes.getOutputIds(join.left());
+        List<Expression> paddedRow = columns.stream()
+                .<Expression>map(column -> leftIds.get(column.index()) ? column : new Constant(null, column.type()))
+                .toList();
+        return new Union(
+                List.of(joinPairs(join, disjunction, allocator), removeMatches(join, disjunction)),
+                columns,
+                List.of(List.copyOf(columns), paddedRow));
+    }
+
+    /** Returns null if {@code join} has a hash key already, or if no conjunct is a suitable disjunction. */
+    private static @Nullable Disjunction findDisjunction(Join join) {
+        if (!QueryNodes.isDeterministic(join) || findEquality(join.condition(), join) != null) {
+            return null;
         }
         List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
         for (Expression conjunct : conjuncts) {
@@ -62,14 +159,14 @@ final class DisjunctiveJoins {
                     && disjuncts.stream()
                             .map(disjunct -> findEquality(disjunct, join))
                             .allMatch(key -> key != null && !RowFailures.canFail(key))) {
-                return QueryNodes.addFilter(
-                        joinCopies(join, disjuncts, allocator),
+                return new Disjunction(
+                        disjuncts,
                         conjuncts.stream()
                                 .filter(Predicate.not(conjunct::equals))
                                 .toList());
             }
         }
-        return node;
+        return null;
     }
 
     private static QueryNode joinCopies(Join join, List<Expression> disjuncts, ColumnAllocator allocator) {
@@ -115,7 +212,7 @@ final class DisjunctiveJoins {
     }
 
     /** Returns a conjunct of {@code condition} in the form {@code left input = right input}, or null if it has none. */
-    private static @Nullable Comparison findEquality(Expression condition, Join join) {
+    static @Nullable Comparison findEquality(Expression condition, Join join) {
         for (Expression conjunct : Expressions.splitConjuncts(condition)) {
             if (conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second)
                     && operator == ComparisonOperator.EQUAL) {

@@ -193,13 +193,19 @@ final class FilterPushdown {
         QueryNode matches = new Join(Join.Kind.INNER, join.left(), join.right(), new And(List.copyOf(own)));
         own.replaceAll(conjunct -> strengthenEquality(conjunct, matches));
         List<Expression> leftConjuncts = new ArrayList<>();
-        List<Expression> rightConjuncts = List.of();
+        List<Expression> rightConjuncts = new ArrayList<>();
         if (kind == Join.Kind.INNER || kind == Join.Kind.SEMI) {
             leftConjuncts.addAll(removeCovered(own, join.left()));
         }
         if (kind != Join.Kind.FULL) {
             leftConjuncts.addAll(removeCovered(kept, join.left()));
-            rightConjuncts = removeCovered(own, join.right());
+            rightConjuncts.addAll(removeCovered(own, join.right()));
+        } else {
+            MergedKeys keys = MergedKeys.fromJoin(join);
+            for (Expression conjunct : removeMatching(kept, keys::coversCondition)) {
+                leftConjuncts.add(keys.substituteKeys(conjunct, Comparison::left));
+                rightConjuncts.add(keys.substituteKeys(conjunct, Comparison::right));
+            }
         }
         return addFilter(
                 new Join(

@@ -23,9 +23,9 @@ public final class LogicalRewriter {
         allocator = ColumnAllocator.continueAfter(tree);
     }
 
-    /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. */
-    public static LogicalPlan rewriteQuery(QueryNode tree, List<Expression> outputs) {
-        Set<Integer> inlinedIds = new HashSet<>();
+    /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. Each reference to a query of {@code unsharedIds} gets its own copy. */
+    public static LogicalPlan rewriteQuery(QueryNode tree, List<Expression> outputs, Set<Integer> unsharedIds) {
+        Set<Integer> inlinedIds = new HashSet<>(unsharedIds);
         while (true) {
             LogicalRewriter rewriter = new LogicalRewriter(tree, inlinedIds);
             QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
@@ -50,7 +50,8 @@ public final class LogicalRewriter {
             }
             node = FilterPushdown.pushFilters(inferred);
         }
-        node = DisjunctiveJoins.addHashKeys(RowLists.convertToJoins(node, allocator), allocator);
+        node = DisjunctiveJoins.addHashKeys(
+                RowLists.convertToJoins(LimitPushdown.pushLimits(node), allocator), allocator);
         node = ColumnPruner.pruneColumns(node, outputIds);
         sharedQueries.recordReads(node);
         return node;

@@ -6,7 +6,11 @@ import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.JoinInequality;
 import gangway.sql.algebra.Conjuncts;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
@@ -22,8 +26,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +42,7 @@ final class PredicateInference {
 
     private boolean hasAddedFilter;
 
-    /** A tree, and comparisons that all of its rows satisfy. */
+    /** A tree, and conditions that all of its rows satisfy. */
     private record Constrained(QueryNode node, Set<Expression> constraints) {}
 
     private PredicateInference() {}
@@ -73,19 +79,26 @@ final class PredicateInference {
         }
         if (node instanceof QueryNode.Filter filter) {
             Expressions.splitConjuncts(filter.condition()).stream()
-                    .filter(conjunct -> Predicates.findComparedColumn(conjunct) != null)
+                    .filter(conjunct -> (conjunct instanceof Comparison || conjunct instanceof InList)
+                            && !FunctionRegistry.isVolatile(conjunct))
                     .forEach(constraints::add);
         }
         return new Constrained(node, constraints);
     }
 
-    /** Returns the constraints of the columns whose value is a constrained input column. */
+    /** Returns the constraints of the columns whose value is a constrained input column or expression. */
     private static Set<Expression> renameConstraints(
             Set<Expression> constraints, Map<ColumnReference, Expression> valuesByColumn) {
         Set<Expression> renamed = new LinkedHashSet<>();
         valuesByColumn.forEach((column, value) -> {
             if (value instanceof ColumnReference source) {
                 renamed.addAll(transferConstraints(constraints, source, column));
+            } else if (!Predicates.isInvariant(value)) {
+                constraints.stream()
+                        .map(constraint -> Expressions.mapChildren(
+                                constraint, operand -> operand.equals(value) ? column : operand))
+                        .filter(constraint -> column.equals(Predicates.findComparedColumn(constraint)))
+                        .forEach(renamed::add);
             }
         });
         return renamed;
@@ -98,7 +111,7 @@ final class PredicateInference {
         Set<Expression> rightConstraints = new LinkedHashSet<>(right.constraints);
         List<Expression> leftFilters = new ArrayList<>();
         List<Expression> rightFilters = new ArrayList<>();
-        for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+        for (Expression conjunct : listConjunctsWithoutPeriods(join, rightIds)) {
             if (conjunct
                             instanceof
                             Comparison(ComparisonOperator operator, ColumnReference first, ColumnReference second)
@@ -117,16 +130,18 @@ final class PredicateInference {
                             .forEach(leftFilters::add);
                 }
             } else {
-                bindConstants(conjunct, leftConstraints)
+                deriveConstraints(conjunct, leftConstraints)
                         .filter(bound -> Conjuncts.usesOnly(bound, rightIds) && rightConstraints.add(bound))
-                        .ifPresent(rightFilters::add);
+                        .forEach(rightFilters::add);
                 if (kind == Kind.INNER || kind == Kind.SEMI) {
-                    bindConstants(conjunct, rightConstraints)
+                    deriveConstraints(conjunct, rightConstraints)
                             .filter(bound -> !Conjuncts.usesOnly(bound, rightIds) && leftConstraints.add(bound))
-                            .ifPresent(leftFilters::add);
+                            .forEach(leftFilters::add);
                 }
             }
         }
+        removeDimensionRanges(leftFilters, left.node);
+        removeDimensionRanges(rightFilters, right.node);
         hasAddedFilter |= !leftFilters.isEmpty() || !rightFilters.isEmpty();
         if (kind == Kind.INNER) {
             leftConstraints.addAll(rightConstraints);
@@ -140,12 +155,45 @@ final class PredicateInference {
                 leftConstraints);
     }
 
+    /** Omits the bounds of validity periods. They would remove few versions of a dimension, and keep its table from being cached. */
+    private static List<Expression> listConjunctsWithoutPeriods(QueryNode.Join join, BitSet rightIds) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
+        for (IntPredicate isFactColumn : List.<IntPredicate>of(rightIds::get, id -> !rightIds.get(id))) {
+            if (JoinInequality.findPeriod(JoinInequality.fromConjuncts(conjuncts, isFactColumn))
+                            instanceof JoinInequality.Period(JoinInequality start, JoinInequality end)
+                    && !Expressions.getColumnIndexes(start.build()).equals(Expressions.getColumnIndexes(end.build()))) {
+                conjuncts.removeIf(conjunct -> JoinInequality.fromConjunct(conjunct, isFactColumn) != null);
+            }
+        }
+        return conjuncts;
+    }
+
+    /** Without a range that differs from query to query, workers reuse one cached hash table of a replicated {@code input}. */
+    private static void removeDimensionRanges(List<Expression> filters, QueryNode input) {
+        if (input instanceof QueryNode.Filter || input instanceof QueryNode.Extend) {
+            removeDimensionRanges(filters, ((QueryNode.Unary) input).input());
+        } else if (input instanceof QueryNode.Scan scan
+                && scan.table() instanceof TableDefinition table
+                && table.isReplicated()) {
+            filters.removeIf(filter -> filter instanceof Comparison comparison
+                    && comparison.operator().isInequality());
+        }
+    }
+
+    private static Stream<Expression> deriveConstraints(Expression conjunct, Set<Expression> constraints) {
+        return bindConstants(conjunct, constraints)
+                .map(List::of)
+                .orElseGet(() -> TimeBounds.deriveBounds(conjunct, constraints))
+                .stream();
+    }
+
     /** Derives {@code b.year = 2026 - 1} from the conjunct {@code b.year = a.year - 1} and the constraint {@code a.year = 2026}. */
     private static Optional<Expression> bindConstants(Expression conjunct, Set<Expression> constraints) {
         Map<ColumnReference, Expression> values = new HashMap<>();
         for (Expression constraint : constraints) {
             if (constraint instanceof Comparison(ComparisonOperator operator, ColumnReference column, Expression value)
                     && operator == ComparisonOperator.EQUAL
+                    && Predicates.isInvariant(value)
                     && value.type().equals(column.type())
                     && Predicates.areEqualValuesIdentical(column.type())) {
                 values.put(column, value);
@@ -160,7 +208,8 @@ final class PredicateInference {
     private static List<Expression> transferConstraints(
             Set<Expression> constraints, ColumnReference source, ColumnReference target) {
         return constraints.stream()
-                .filter(constraint -> Expressions.getColumnIndexes(constraint).get(source.index()))
+                .filter(constraint -> Expressions.getColumnIndexes(constraint).get(source.index())
+                        && Predicates.findComparedColumn(constraint) != null)
                 .map(constraint -> Predicates.substituteColumns(constraint, _ -> target))
                 .toList();
     }

@@ -32,7 +32,7 @@ public record TaskAssignment(
     /**
      * The shards of one table scan, and for each the writes that the query sees, in commit order.
      *
-     * @param isCacheable whether the table is replicated and all of those writes are committed
+     * @param isCacheable whether the table is replicated or small, so that workers may cache its hash tables
      */
     public record ShardScan(int scanId, int[] shards, List<long[]> writeIds, boolean isCacheable) {}
 }

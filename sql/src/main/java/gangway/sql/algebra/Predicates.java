@@ -38,7 +38,8 @@ public final class Predicates {
     public static boolean cannotFail(Expression expression) {
         boolean isNodeSafe = switch (expression) {
             case Call call ->
-                call.type().kind() == TypeKind.NUMERIC && Set.of("+", "-", "*").contains(call.getName());
+                call.type().kind() == TypeKind.NUMERIC
+                        && Set.of("+", "-", "*", "abs", "round").contains(call.getName());
             // An assignment to a narrower column is not explicit either, but can fail.
             case Cast cast ->
                 cast.type().precision() == DataType.UNSPECIFIED

@@ -11,6 +11,7 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
 import gangway.expression.WindowFunction;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.WindowFrame;
@@ -54,14 +55,13 @@ public final class RankFilters {
     }
 
     /** Returns the rows of {@code sort} in a form that can be partitioned. */
-    public static QueryNode convertLimit(ColumnAllocator allocator, Sort sort) {
+    public static Filter convertLimit(ColumnAllocator allocator, Sort sort) {
         ColumnReference rank = allocator.createColumn(DataType.BIGINT);
-        QueryNode ranked = numberRows(sort.input(), List.of(), sort.keys(), rank);
-        return QueryNodes.addFilter(
-                ranked,
-                List.of(
+        return new Filter(
+                numberRows(sort.input(), List.of(), sort.keys(), rank),
+                Expressions.combineConjuncts(List.of(
                         createLimitTest(rank, sort),
-                        new Comparison(ComparisonOperator.GREATER, subtractOffset(rank, sort), ZERO)));
+                        new Comparison(ComparisonOperator.GREATER, subtractOffset(rank, sort), ZERO))));
     }
 
     private static Expression createLimitTest(ColumnReference rank, Sort sort) {

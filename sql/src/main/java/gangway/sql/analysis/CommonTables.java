@@ -107,7 +107,7 @@ final class CommonTables {
         recursions.remove(body);
         usage.referenceCount++;
         usage.isWorthSharing = !Repeatability.isRepeatable(result.node())
-                || (collectsRows(result.node())
+                || (isExpensive(result.node())
                         && QueryNodes.getFreeIds(result.node()).isEmpty());
         return new AnalyzedQuery(
                 usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
@@ -121,13 +121,12 @@ final class CommonTables {
         return recursions.get(body);
     }
 
-    /** Returns whether the rows of {@code node} come from an operator that holds them all anyway. */
-    private static boolean collectsRows(QueryNode node) {
+    /** Returns whether the rows of {@code node} may cost more to compute than to store. The optimizer's estimates decide. */
+    private static boolean isExpensive(QueryNode node) {
         return switch (node) {
-            case QueryNode.Aggregate _, QueryNode.Window _ -> true;
-            case QueryNode.Unary unary -> collectsRows(unary.input());
-            case QueryNode.Join join -> collectsRows(join.left());
-            case QueryNode.Union union -> union.inputs().stream().allMatch(CommonTables::collectsRows);
+            case QueryNode.Aggregate _, QueryNode.Window _, QueryNode.Join _ -> true;
+            case QueryNode.Unary unary -> isExpensive(unary.input());
+            case QueryNode.Union union -> union.inputs().stream().allMatch(CommonTables::isExpensive);
             default -> false;
         };
     }

@@ -8,13 +8,13 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.QueryNode;
-import gangway.sql.algebra.QueryNode.Filter;
 import gangway.sql.algebra.QueryNode.Generate;
 import gangway.sql.algebra.QueryNode.Union;
 import gangway.sql.algebra.QueryNodes;
@@ -25,7 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Analyzes set operations. Each becomes a {@code UNION ALL}, followed by an aggregation that counts duplicates. */
+/** Analyzes set operations. Each becomes a {@code UNION ALL} or a join, followed by an aggregation that removes or counts duplicates. */
 final class SetOperationAnalyzer {
     private final AnalysisContext context;
 
@@ -66,7 +66,7 @@ final class SetOperationAnalyzer {
         Union union =
                 new Union(inputs.stream().map(AnalyzedQuery::getUnsortedNode).toList(), columns, rows);
         if (operation.operator() != SetOperator.UNION) {
-            return filterByCounts(operation, union, fields);
+            return operation.isAll() ? repeatByCounts(operation, union, fields) : joinInputs(operation, union, fields);
         }
         AnalyzedQuery result = new AnalyzedQuery(union, fields, List.of());
         return operation.isAll() ? result : result.groupByFields(context.allocator, List.of());
@@ -85,7 +85,25 @@ final class SetOperationAnalyzer {
                 .toList();
     }
 
-    private AnalyzedQuery filterByCounts(SetOperation operation, Union union, List<Field> fields) {
+    private AnalyzedQuery joinInputs(SetOperation operation, Union inputs, List<Field> fields) {
+        List<Definition<Expression>> left = new ArrayList<>();
+        List<Definition<Expression>> right = new ArrayList<>();
+        List<Expression> conjuncts = new ArrayList<>();
+        for (ColumnReference column : inputs.columns()) {
+            left.add(new Definition<>(column, inputs.rows().getFirst().get(left.size())));
+            right.add(context.allocator.defineColumn(inputs.rows().getLast().get(right.size())));
+            conjuncts.add(new Comparison(
+                    ComparisonOperator.NOT_DISTINCT, column, right.getLast().column()));
+        }
+        QueryNode join = new QueryNode.Join(
+                operation.operator() == SetOperator.INTERSECT ? QueryNode.Join.Kind.SEMI : QueryNode.Join.Kind.ANTI,
+                QueryNodes.addColumns(inputs.inputs().getFirst(), left),
+                QueryNodes.addColumns(inputs.inputs().getLast(), right),
+                Expressions.combineConjuncts(conjuncts));
+        return new AnalyzedQuery(join, fields, List.of()).groupByFields(context.allocator, List.of());
+    }
+
+    private AnalyzedQuery repeatByCounts(SetOperation operation, Union union, List<Field> fields) {
         ColumnReference leftMarker = context.allocator.createColumn(DataType.BOOLEAN);
         List<List<Expression>> markedRows = List.of(
                 QueryNodes.concatenate(union.rows().getFirst(), List.of(Constant.TRUE)),
@@ -103,19 +121,11 @@ final class SetOperationAnalyzer {
         Expression copyCount = isIntersection
                 ? FunctionRegistry.resolveFunction("least", List.of(left.column(), rightCount))
                 : FunctionRegistry.resolveOperator("-", left.column(), rightCount);
-        QueryNode node;
-        if (operation.isAll()) {
-            Expression copies =
-                    FunctionRegistry.resolveFunction("generate_series", List.of(Literals.createInteger(1), copyCount));
-            node = new Generate(groups.node(), List.of(context.allocator.defineColumn(copies)));
-        } else {
-            Expression zero = Literals.createInteger(0);
-            node = new Filter(
-                    groups.node(),
-                    isIntersection
-                            ? new Comparison(ComparisonOperator.GREATER, copyCount, zero)
-                            : new Comparison(ComparisonOperator.EQUAL, rightCount, zero));
-        }
-        return new AnalyzedQuery(node, groups.fields(), List.of());
+        Expression copies =
+                FunctionRegistry.resolveFunction("generate_series", List.of(Literals.createInteger(1), copyCount));
+        return new AnalyzedQuery(
+                new Generate(groups.node(), List.of(context.allocator.defineColumn(copies))),
+                groups.fields(),
+                List.of());
     }
 }

@@ -2,8 +2,11 @@ package gangway.sql.subquery;
 
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Coalesce;
@@ -12,9 +15,11 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
+import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.Conjuncts;
 import gangway.sql.algebra.Definition;
+import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
 import gangway.sql.algebra.QueryNode.Expand;
@@ -41,6 +46,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -120,7 +126,7 @@ final class Decorrelator {
 
     /** Rewrites an aggregate without keys. The result lacks the row for an empty input. */
     Result rewriteGlobalAggregate(Aggregate aggregate) {
-        Result result = rewriteGroups((Aggregate) decorrelateSharedQueries(aggregate));
+        Result result = rewriteSingleGroup((Aggregate) decorrelateSharedQueries(aggregate));
         return result.withNode(replacePlaceholders(result.node()));
     }
 
@@ -158,13 +164,16 @@ final class Decorrelator {
             case Scan _, WorkTable _, Shared _, SharedScan _ ->
                 throw new IllegalStateException("a scan or shared query is correlated");
             case Rows _ -> evaluateForDomain(node);
-            case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);
+            case Aggregate aggregate ->
+                aggregate.keys().isEmpty()
+                        ? evaluateForDomain(node)
+                        : rewriteGroups(aggregate, rewriteNode(aggregate.input()));
             case Filter filter -> addCondition(rewriteNode(filter.input()), filter.condition());
             case Extend extend -> rewriteRowOperator(extend);
             case Generate generate -> rewriteRowOperator(generate);
             case Expand expand -> rewriteRowOperator(expand);
-            case Window window -> rewriteWindow(window);
-            case Sort sort -> rewriteNode(sort.isLimited() ? RankFilters.convertLimit(allocator, sort) : sort.input());
+            case Window window -> rewriteWindow(window, rewriteNode(window.input()));
+            case Sort sort -> sort.isLimited() ? rewriteLimit(sort) : rewriteNode(sort.input());
             case Join join when join.kind() == Join.Kind.INNER -> rewriteInnerJoin(join);
             case Join join when join.kind() == Join.Kind.FULL -> rewriteFullJoin(join);
             case Join join -> {
@@ -193,9 +202,99 @@ final class Decorrelator {
         };
     }
 
-    private Result rewriteGroups(Aggregate aggregate) {
+    private Result rewriteLimit(Sort sort) {
+        Result input = rewriteNode(sort.input());
+        Integer rowCount = findConstantLimit(sort);
+        AsOfLookup lookup = findAsOfLookup(sort, input);
+        if (rowCount != null
+                && lookup != null
+                && !sort.keys().isEmpty()
+                && lookup.isNearestFirst(
+                        sort.keys().getFirst().expression(),
+                        sort.keys().getFirst().isDescending())) {
+            return lookup.keepNearestRows(sort.keys(), rowCount, allocator);
+        }
+        Filter ranked = RankFilters.convertLimit(allocator, sort);
+        return addCondition(rewriteWindow((Window) ranked.input(), input), ranked.condition());
+    }
+
+    /** Needs no aggregation if one row decides all results, as under {@code LIMIT 1}. */
+    private Result rewriteSingleGroup(Aggregate aggregate) {
         rejectVolatile(aggregate);
-        Result input = rewritePartitionedInput(aggregate);
+        Result input = rewriteNode(aggregate.input());
+        List<AggregateComputation> calls = Lists.transform(aggregate.aggregates(), Definition::value);
+        AsOfLookup lookup = findAsOfLookup(aggregate, input);
+        if (calls.size() == 1
+                && (calls.getFirst().function() == AggregateFunction.MAX
+                        || calls.getFirst().function() == AggregateFunction.MIN)
+                && calls.getFirst().filter().equals(Constant.TRUE)
+                && lookup != null) {
+            OrderKey key = new OrderKey(
+                    calls.getFirst().arguments().getFirst(),
+                    calls.getFirst().function() == AggregateFunction.MAX,
+                    false);
+            if (lookup.isNearestFirst(key.expression(), key.isDescending())) {
+                return aggregateOneRow(aggregate, lookup.keepNearestRows(List.of(key), 1, allocator));
+            }
+        }
+        QueryNode source = aggregate.input();
+        while (source instanceof Extend extend) {
+            source = extend.input();
+        }
+        boolean checksOneRow = source instanceof Sort sort
+                && Objects.equals(findConstantLimit(sort), 1)
+                && !usesOuter(aggregate)
+                && calls.stream()
+                        .allMatch(call -> call.equals(AggregateComputation.ofCount())
+                                || (call.function() == AggregateFunction.ANY_VALUE
+                                        && call.filter().equals(Constant.TRUE)));
+        return checksOneRow ? aggregateOneRow(aggregate, input) : rewriteGroups(aggregate, input);
+    }
+
+    private static Result aggregateOneRow(Aggregate aggregate, Result row) {
+        List<Definition<Expression>> results = new ArrayList<>();
+        for (Definition<AggregateComputation> call : aggregate.aggregates()) {
+            Expression value = call.value().arguments().isEmpty()
+                    ? new Constant(1L, DataType.BIGINT)
+                    : call.value().arguments().getFirst();
+            DataType type = call.column().type();
+            results.add(new Definition<>(
+                    call.column(), value.type().equals(type) ? value : new Expression.Cast(value, type, false)));
+        }
+        return row.withNode(new Extend(row.node(), results));
+    }
+
+    private static @Nullable Integer findConstantLimit(Sort sort) {
+        return sort.offset() == null
+                        && sort.limit() instanceof Constant(Long rowCount, DataType _)
+                        && rowCount > 0
+                        && rowCount <= Integer.MAX_VALUE
+                ? rowCount.intValue()
+                : null;
+    }
+
+    /** Returns null unless {@code node} is uncorrelated apart from equalities and one inequality of its {@code input}. */
+    private @Nullable AsOfLookup findAsOfLookup(QueryNode node, Result input) {
+        List<Expression> partitionBy = new ArrayList<>();
+        List<Comparison> bounds = new ArrayList<>();
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            Comparison bound = orientComparison(predicate);
+            if (key != null) {
+                partitionBy.add(key.left());
+            } else if (bound != null && bound.operator().isInequality()) {
+                bounds.add(bound);
+            } else if (!usesOnlyOuter(predicate)) {
+                return null;
+            }
+        }
+        return bounds.size() == 1 && input.bindings().isEmpty() && !usesOuter(node)
+                ? new AsOfLookup(input, bounds.getFirst(), partitionBy)
+                : null;
+    }
+
+    private Result rewriteGroups(Aggregate aggregate, Result rewrittenInput) {
+        Result input = partitionInput(aggregate, rewrittenInput);
         Map<Expression, ColumnReference> addedKeys = new LinkedHashMap<>();
         Function<Expression, ColumnReference> keyColumns =
                 value -> addedKeys.computeIfAbsent(value, _ -> allocator.createColumn(value.type()));
@@ -215,8 +314,8 @@ final class Decorrelator {
                 QueryNodes.mapNode(grouped, UnaryOperator.identity(), input::substituteBindings), predicates, bindings);
     }
 
-    private Result rewriteWindow(Window window) {
-        Result input = rewritePartitionedInput(window);
+    private Result rewriteWindow(Window window, Result rewrittenInput) {
+        Result input = partitionInput(window, rewrittenInput);
         List<Expression> partitionBy = new ArrayList<>(window.partitionBy());
         for (Expression predicate : input.predicates()) {
             Comparison key = findKeyComparison(predicate);
@@ -228,8 +327,7 @@ final class Decorrelator {
     }
 
     /** Rewrites the input of {@code node} so that its predicates select one whole partition, or nothing. */
-    private Result rewritePartitionedInput(QueryNode.Unary node) {
-        Result input = rewriteNode(node.input());
+    private Result partitionInput(QueryNode.Unary node, Result input) {
         boolean selectsPartition = input.predicates().stream()
                 .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
         return selectsPartition && !usesOuter(node) ? input : bindOuterColumns(input);
@@ -237,13 +335,23 @@ final class Decorrelator {
 
     /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
     private @Nullable Comparison findKeyComparison(Expression predicate) {
+        Comparison key = orientComparison(predicate);
+        return key != null
+                        && (key.operator() == ComparisonOperator.EQUAL
+                                || key.operator() == ComparisonOperator.NOT_DISTINCT)
+                ? key
+                : null;
+    }
+
+    /** Returns {@code predicate} in the form {@code inner operator outer}, or null if it has no such form. */
+    private @Nullable Comparison orientComparison(Expression predicate) {
         if (usesOnlyOuter(predicate)
-                || !(predicate instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
-                || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)) {
+                || !(predicate instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))) {
             return null;
         }
-        Comparison key =
-                usesOuter(left) ? new Comparison(operator, right, left) : new Comparison(operator, left, right);
+        Comparison key = usesOuter(left)
+                ? new Comparison(operator.swapOperands(), right, left)
+                : new Comparison(operator, left, right);
         return !usesOuter(key.left()) && usesOnlyOuter(key.right()) ? key : null;
     }
 

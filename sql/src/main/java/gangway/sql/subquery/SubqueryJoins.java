@@ -14,6 +14,7 @@ import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.plan.catalog.TableDefinition;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.Definition;
@@ -65,7 +66,17 @@ public final class SubqueryJoins {
     /** Keeps the rows of {@code outer} for which the result of {@code subquery} is {@code expectedResult}. */
     public QueryNode filterBySubquery(QueryNode outer, AnyRow subquery, boolean expectedResult) {
         Expression test = subquery.test();
-        // NOT IN needs the null-aware mark, and an inequality is cheaper against the extreme values.
+        if (!expectedResult
+                && test
+                        instanceof
+                        Comparison(ComparisonOperator operator, ColumnReference value, ColumnReference member)
+                && operator == ComparisonOperator.EQUAL
+                && isShardedScan(subquery.query())
+                && QueryNodes.getOutputIds(subquery.query()).get(member.index())
+                && QueryNodes.getFreeIds(subquery.query()).isEmpty()) {
+            return excludeMembers(outer, value, subquery.query(), member);
+        }
+        // Any other NOT IN needs the null-aware mark, and an inequality is cheaper against the extreme values.
         if (test instanceof Comparison comparison
                 && (!expectedResult || comparison.operator() != ComparisonOperator.EQUAL)) {
             return new Filter(
@@ -88,6 +99,31 @@ public final class SubqueryJoins {
             remaining = joins.createJoin(Join.Kind.ANTI, remaining, search.query, search.condition);
         }
         return remaining;
+    }
+
+    /** Evaluates {@code value NOT IN (query)} as an anti join, which unlike a null-aware one can be partitioned and swapped. */
+    private static QueryNode excludeMembers(QueryNode outer, Expression value, QueryNode query, Expression member) {
+        QueryNode remaining =
+                new Join(Join.Kind.ANTI, outer, query, new Comparison(ComparisonOperator.EQUAL, value, member));
+        if (!Nullability.isNeverNull(query, member)) {
+            remaining = new Join(
+                    Join.Kind.ANTI,
+                    remaining,
+                    limitIfUncorrelated(new Filter(query, new IsNull(member)), 1),
+                    Constant.TRUE);
+        }
+        return Nullability.isNeverNull(outer, value)
+                ? remaining
+                : new Join(Join.Kind.ANTI, remaining, limitIfUncorrelated(query, 1), new IsNull(value));
+    }
+
+    private static boolean isShardedScan(QueryNode query) {
+        return switch (query) {
+            case QueryNode.Scan scan -> scan.table() instanceof TableDefinition table && table.getShardCount() > 1;
+            case Filter _, Extend _ ->
+                QueryNodes.isDeterministic(query) && isShardedScan(((QueryNode.Unary) query).input());
+            default -> false;
+        };
     }
 
     /**

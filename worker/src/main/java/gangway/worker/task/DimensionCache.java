@@ -2,12 +2,16 @@ package gangway.worker.task;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
+import gangway.columnar.KeyHash;
 import gangway.engine.context.BuildCache;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hash tables that joins have built from replicated tables. An entry names the writes that it was built from, so it is never
+ * The hash tables that joins have built from replicated tables and from the shards of small tables. An entry names the writes that it was built from, so it is never
  * stale; the least recently used ones are evicted. Thread-safe.
  */
 public final class DimensionCache {
@@ -20,10 +24,16 @@ public final class DimensionCache {
     /** No entry takes more than this part of the cache, so that one large table does not evict all others. */
     private static final int MIN_ENTRY_COUNT = 4;
 
+    /** A table is stored when it is offered again, so that those of literals which never repeat evict nothing. */
+    private static final int OFFERED_HASH_COUNT = 1 << 12;
+
     private final long maxEntryBytes;
     private final Cache<Key, Entry> entries;
 
-    private record Key(long tableId, ImmutableLongArray writeIds, Object buildKey) {}
+    /** The hashes of recently offered keys. A lost update only delays an entry. */
+    private final int[] offeredHashes = new int[OFFERED_HASH_COUNT];
+
+    private record Key(long tableId, ImmutableIntArray shards, List<ImmutableLongArray> writeIds, Object buildKey) {}
 
     private record Entry(Object value, int byteCount) {}
 
@@ -36,21 +46,26 @@ public final class DimensionCache {
                 .build();
     }
 
-    /** Returns the part of the cache for the version of a table that consists of {@code writeIds}. */
-    BuildCache openVersion(long tableId, long[] writeIds) {
-        ImmutableLongArray version = ImmutableLongArray.copyOf(writeIds);
+    /** Returns the part of the cache for the version of a table's {@code shards} that consists of their {@code writeIds}. */
+    BuildCache openVersion(long tableId, int[] shards, List<long[]> writeIds) {
+        ImmutableIntArray shardIds = ImmutableIntArray.copyOf(shards);
+        List<ImmutableLongArray> version = List.copyOf(Lists.transform(writeIds, ImmutableLongArray::copyOf));
         return new BuildCache() {
             @Override
             public @Nullable Object findValue(Object key) {
-                Entry entry = entries.getIfPresent(new Key(tableId, version, key));
+                Entry entry = entries.getIfPresent(new Key(tableId, shardIds, version, key));
                 return entry == null ? null : entry.value;
             }
 
             @Override
             public void storeValue(Object key, Object value, long byteCount) {
-                if (ENTRY_OVERHEAD_BYTES + byteCount <= maxEntryBytes) {
-                    entries.put(
-                            new Key(tableId, version, key), new Entry(value, (int) (ENTRY_OVERHEAD_BYTES + byteCount)));
+                Key entryKey = new Key(tableId, shardIds, version, key);
+                int hash = entryKey.hashCode();
+                int index = KeyHash.getPartition(KeyHash.hashLong(hash), offeredHashes.length);
+                boolean isRepeated = offeredHashes[index] == hash;
+                offeredHashes[index] = hash;
+                if (isRepeated && ENTRY_OVERHEAD_BYTES + byteCount <= maxEntryBytes) {
+                    entries.put(entryKey, new Entry(value, (int) (ENTRY_OVERHEAD_BYTES + byteCount)));
                 }
             }
         };

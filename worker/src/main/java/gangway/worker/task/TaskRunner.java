@@ -33,6 +33,7 @@ public final class TaskRunner implements TaskContext {
     private final long startNanos = System.nanoTime();
     private final List<ScanSource> scans = new ArrayList<>();
     private final LongAdder writtenBytes = new LongAdder();
+    private final List<ScanAssignment> skippedScans = new ArrayList<>();
     private @Nullable TaskExecution execution;
     private TaskReport.@Nullable Write write;
     private int startedDriverCount = 1;
@@ -136,9 +137,15 @@ public final class TaskRunner implements TaskContext {
     public @Nullable BuildCache findBuildCache(PlanNode.TableScan scan) {
         TaskAssignment.ShardScan shards = getShards(scan);
         return shards.isCacheable()
-                ? services.dimensionCache()
-                        .openVersion(scan.tableId(), shards.writeIds().getFirst())
+                ? services.dimensionCache().openVersion(scan.tableId(), shards.shards(), shards.writeIds())
                 : null;
+    }
+
+    @Override
+    public synchronized BatchSource skipScan(PlanNode.TableScan scan) {
+        skippedScans.add(new ScanAssignment(
+                scan.scanId(), scan.tableId(), getShards(scan).shards()));
+        return TaskContext.super.skipScan(scan);
     }
 
     private TaskAssignment.ShardScan getShards(PlanNode.TableScan scan) {
@@ -161,7 +168,7 @@ public final class TaskRunner implements TaskContext {
     /** Returns the counters so far. They are exact once the last driver has exited. */
     public synchronized TaskReport createReport() {
         long scannedRowCount = 0;
-        List<ScanAssignment> scannedShards = new ArrayList<>(scans.size());
+        List<ScanAssignment> scannedShards = new ArrayList<>(skippedScans);
         for (ScanSource scan : scans) {
             scannedRowCount += scan.getScannedRowCount();
             scannedShards.add(scan.getScannedShards());

@@ -1,0 +1,116 @@
+package gangway.columnar;
+
+import com.google.common.math.IntMath;
+
+/** A superset of some strings: a Bloom filter of their hashes, and the range of their first 16 bytes. */
+public final class TextKeyFilter implements KeyFilter {
+    /** Each key sets two bits of one word. At 8 to 16 bits for each, 2 to 6% of other strings pass. */
+    private static final int MAX_KEYS_PER_WORD = 4;
+
+    private static final int MIN_WORD_COUNT = 1 << 12;
+
+    private final int[] words;
+    private final Prefix minimum = new Prefix(Long.MAX_VALUE);
+    private final Prefix maximum = new Prefix(Long.MIN_VALUE);
+
+    /** Creates an empty filter for up to {@code keyCount} strings. */
+    public TextKeyFilter(int keyCount) {
+        words = new int[IntMath.ceilingPowerOfTwo(Math.max(MIN_WORD_COUNT, keyCount / MAX_KEYS_PER_WORD))];
+    }
+
+    /** Adds the non-null strings in the first {@code rowCount} rows of {@code keys}. */
+    public void addKeys(Vector keys, int rowCount) {
+        TextVector strings =
+                keys instanceof DictionaryVector encoded ? encoded.dictionary().getEntries() : (TextVector) keys;
+        int[] codes = keys instanceof DictionaryVector encoded ? encoded.codes() : null;
+        boolean[] nulls = keys.nulls();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                int index = codes == null ? rowIndex : codes[rowIndex];
+                addKey(strings.bytes(), strings.offsets()[index], strings.getLength(index));
+            }
+        }
+    }
+
+    /** Returns false only if no key lies between two inclusive bounds, in unsigned byte order. */
+    public boolean mayOverlap(byte[] lower, byte[] upper) {
+        return maximum.compareWith(lower, 0, lower.length) >= 0 && minimum.compareWith(upper, 0, upper.length) <= 0;
+    }
+
+    /** Writes 1 to {@code results} for each of {@code indexes} whose string may be a key, otherwise 0. The arrays may be the same. */
+    public void testStrings(TextVector strings, int[] indexes, int count, int[] results) {
+        byte[] bytes = strings.bytes();
+        int[] offsets = strings.offsets();
+        for (int index = 0; index < count; index++) {
+            int offset = offsets[indexes[index]];
+            results[index] = hashString(bytes, offset, offsets[indexes[index] + 1] - offset);
+        }
+        testHashes(words, results, count);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return (long) Integer.BYTES * words.length;
+    }
+
+    private void addKey(byte[] bytes, int offset, int length) {
+        int hash = hashString(bytes, offset, length);
+        words[hash & (words.length - 1)] |= (1 << (hash >>> 27)) | (1 << (hash >>> 22));
+        if (minimum.compareWith(bytes, offset, length) > 0) {
+            minimum.assignString(bytes, offset, length);
+        }
+        if (maximum.compareWith(bytes, offset, length) < 0) {
+            maximum.assignString(bytes, offset, length);
+        }
+    }
+
+    private static void testHashes(int[] words, int[] hashes, int count) {
+        for (int index = 0; index < count; index++) {
+            int hash = hashes[index];
+            int word = words[hash & (words.length - 1)];
+            hashes[index] = (word >>> (hash >>> 27)) & (word >>> (hash >>> 22)) & 1;
+        }
+    }
+
+    /** Most business keys have 8 to 16 bytes, which two overlapping words cover. */
+    private static int hashString(byte[] bytes, int offset, int length) {
+        return length >= Long.BYTES && length <= 2 * Long.BYTES
+                ? mixWords(ByteWords.readWord(bytes, offset), ByteWords.readWord(bytes, offset + length - Long.BYTES))
+                : (int) ByteWords.hashRange(bytes, offset, length);
+    }
+
+    private static int mixWords(long first, long last) {
+        long hash = Long.rotateLeft(first * 0xBF58476D1CE4E5B9L, 29) + last;
+        return (int) (((hash ^ (hash >>> 29)) * 0x94D049BB133111EBL) >>> 32);
+    }
+
+    /** The first 16 bytes of a string, padded with zeros, as two signed integers that sort as those bytes do. */
+    private static final class Prefix {
+        private long high;
+        private long low;
+
+        Prefix(long initialWord) {
+            high = initialWord;
+            low = initialWord;
+        }
+
+        void assignString(byte[] bytes, int offset, int length) {
+            high = readSortableWord(bytes, offset, length);
+            low = readSortableWord(bytes, offset + Long.BYTES, length - Long.BYTES);
+        }
+
+        int compareWith(byte[] bytes, int offset, int length) {
+            long word = readSortableWord(bytes, offset, length);
+            return high != word
+                    ? Long.compare(high, word)
+                    : Long.compare(low, readSortableWord(bytes, offset + Long.BYTES, length - Long.BYTES));
+        }
+
+        private static long readSortableWord(byte[] bytes, int offset, int length) {
+            long word = length < Long.BYTES
+                    ? ByteWords.readPartialWord(bytes, offset, Math.max(0, length))
+                    : ByteWords.readWord(bytes, offset);
+            return Long.reverseBytes(word) ^ Long.MIN_VALUE;
+        }
+    }
+}
