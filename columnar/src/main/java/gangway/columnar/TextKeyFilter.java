@@ -76,7 +76,7 @@ public final class TextKeyFilter implements KeyFilter {
     private static int hashString(byte[] bytes, int offset, int length) {
         return length >= Long.BYTES && length <= 2 * Long.BYTES
                 ? mixWords(ByteWords.readWord(bytes, offset), ByteWords.readWord(bytes, offset + length - Long.BYTES))
-                : (int) ByteWords.hashRange(bytes, offset, length);
+                : (int) KeyHash.hashBytes(bytes, offset, length);
     }
 
     private static int mixWords(long first, long last) {
