@@ -84,14 +84,19 @@ public final class Expressions {
     }
 
     /** Applies {@code mapper} to each direct child. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged tree is neither compared nor copied.
     public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
         List<Expression> children = getChildren(expression);
-        if (children.isEmpty()) {
-            return expression;
+        List<Expression> mapped = null;
+        for (int index = 0; index < children.size(); index++) {
+            Expression child = children.get(index);
+            Expression result = mapper.apply(child);
+            if (result != child) {
+                mapped = mapped == null ? new ArrayList<>(children) : mapped;
+                mapped.set(index, result);
+            }
         }
-        List<Expression> mapped = new ArrayList<>(children);
-        mapped.replaceAll(mapper);
-        return withChildren(expression, mapped);
+        return mapped == null ? expression : withChildren(expression, mapped);
     }
 
     /** Applies {@code rewriter} to every node, children first. */

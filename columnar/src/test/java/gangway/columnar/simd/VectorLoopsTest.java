@@ -78,17 +78,18 @@ class VectorLoopsTest {
     }
 
     @Test
-    void skipsNoOccurrenceOfALiteral() {
-        byte[] literal = {1, 2, 3, 4};
-        for (int position = 0; position + literal.length <= count; position += 1 + position / 9) {
-            byte[] bytes = new byte[count];
-            System.arraycopy(literal, 0, bytes, position, literal.length);
+    void marksThePositionsAtWhichALiteralDoesNotBegin() {
+        byte[] literal = {-128, 0, 0, -128};
+        byte[] bytes = new byte[2 + count + literal.length - 1];
+        IntStream.range(0, bytes.length).forEach(index -> bytes[index] = (byte) (random.nextInt(2) << 7));
+        long[] mismatches = new long[Math.ceilDiv(count, Long.SIZE)];
 
-            assertThat(TextLoops.skipToCandidate(bytes, position / 3, count, literal))
-                    .isEqualTo(position);
-            assertThat(TextLoops.skipToCandidate(bytes, position + 1, count, literal))
-                    .isEqualTo(count);
-        }
+        TextLoops.markMismatches(bytes, 2, count, literal, new int[] {3, 0, 1, 2}, mismatches);
+
+        assertThat(BitSet.valueOf(mismatches).get(0, count).stream().toArray())
+                .isEqualTo(getIndexes()
+                        .filter(index -> !Arrays.equals(bytes, 2 + index, 6 + index, literal, 0, 4))
+                        .toArray());
     }
 
     @Test

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A constant, repeated into a vector once and reused for every batch. */
 final class ConstantNode implements Node {
+    private static final int PADDING_BYTES = 64;
+
     private final Constant constant;
     private @Nullable Vector vector;
     private int capacity;
@@ -47,8 +49,14 @@ final class ConstantNode implements Node {
                 yield new LongVector(values, nulls);
             }
 
-            case TextVector single -> new DictionaryVector(new int[capacity], new Dictionary(single, 1), nulls);
+            case TextVector single ->
+                new DictionaryVector(new int[capacity], new Dictionary(padBytes(single), 1), nulls);
             case Vector single -> new Gatherer(constant.type()).gather(single, new int[capacity], capacity);
         };
+    }
+
+    /** Kernels read a string by whole words and vectors, which is slower at the end of an array. */
+    private static TextVector padBytes(TextVector text) {
+        return new TextVector(Arrays.copyOf(text.bytes(), text.bytes().length + PADDING_BYTES), text.offsets(), null);
     }
 }

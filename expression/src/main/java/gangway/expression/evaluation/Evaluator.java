@@ -42,7 +42,7 @@ public final class Evaluator {
                         context,
                         () -> LargeValues.callWithReserver(
                                 context::reserveMemory,
-                                () -> NodeCompiler.compileConstant(expression, context)
+                                () -> NodeCompiler.compileLiterally(expression, context)
                                         .evaluate(SINGLE_ROW, null))),
                 0);
     }

@@ -28,7 +28,6 @@ import gangway.expression.kernel.CastKernels;
 import gangway.expression.kernel.ComparisonKernel;
 import gangway.expression.kernel.InSetKernel;
 import gangway.expression.kernel.Kernel;
-import gangway.expression.kernel.RoundedDivisionKernel;
 import gangway.expression.kernel.TextKernels;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
@@ -40,17 +39,24 @@ import java.util.Map;
 /** Translates an expression to a tree of nodes. Buffers are allocated on first use, so this takes microseconds. */
 final class NodeCompiler {
     private static final int MAX_COMPARED_NUMERIC_COUNT = 10;
+    private static final String CONCATENATION = "||(text,text)";
 
     private final EvaluationContext context;
     private final Map<Expression, SharedNode.Result> sharedResults;
 
-    /** False inside a {@link MemoizingNode}, which already covers its subexpressions. */
-    private final boolean memoizes;
+    private final Optimization optimization;
+
+    private enum Optimization {
+        NONE,
+        /** Inside a {@link MemoizingNode}, which already covers its subexpressions. */
+        ALL_BUT_MEMOIZATION,
+        ALL
+    }
 
     private NodeCompiler(
-            Map<Expression, SharedNode.Result> sharedResults, EvaluationContext context, boolean memoizes) {
+            Map<Expression, SharedNode.Result> sharedResults, EvaluationContext context, Optimization optimization) {
         this.context = context;
-        this.memoizes = memoizes;
+        this.optimization = optimization;
         this.sharedResults = sharedResults;
     }
 
@@ -60,24 +66,28 @@ final class NodeCompiler {
      * @param isNullFalse whether the expressions are predicates whose consumer does not distinguish NULL from false
      */
     static List<Node> compileNodes(List<Expression> expressions, boolean isNullFalse, EvaluationContext context) {
-        List<Expression> prepared = expressions.stream()
-                .map(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate))
-                .toList();
-        NodeCompiler compiler = new NodeCompiler(SharedNode.findRepetitions(prepared), context, true);
-        return prepared.stream()
-                .map(expression -> compiler.compileNode(expression, isNullFalse))
-                .toList();
+        List<Expression> prepared = new ArrayList<>(expressions);
+        prepared.replaceAll(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate));
+        NodeCompiler compiler = new NodeCompiler(SharedNode.findRepetitions(prepared), context, Optimization.ALL);
+        List<Node> nodes = new ArrayList<>(prepared.size());
+        for (Expression expression : prepared) {
+            nodes.add(compiler.compileNode(expression, isNullFalse));
+        }
+        return nodes;
     }
 
     /** Compiles an expression that another node evaluates on batches of its own. */
     static Node compileFunction(Expression expression, boolean isNullFalse, EvaluationContext context) {
-        return new NodeCompiler(SharedNode.findRepetitions(Expressions.getChildren(expression)), context, false)
+        return new NodeCompiler(
+                        SharedNode.findRepetitions(Expressions.getChildren(expression)),
+                        context,
+                        Optimization.ALL_BUT_MEMOIZATION)
                 .compileNode(expression, isNullFalse);
     }
 
-    /** Compiles an expression that is evaluated once, for which no optimization would pay. */
-    static Node compileConstant(Expression expression, EvaluationContext context) {
-        return new NodeCompiler(Map.of(), context, false).compileValue(expression);
+    /** Compiles an expression that is evaluated for few rows, for which no optimization would pay. */
+    static Node compileLiterally(Expression expression, EvaluationContext context) {
+        return new NodeCompiler(Map.of(), context, Optimization.NONE).compileValue(expression);
     }
 
     private Node compileValue(Expression expression) {
@@ -92,12 +102,18 @@ final class NodeCompiler {
     }
 
     private Node compileUnshared(Expression expression, boolean isNullFalse) {
-        Expression key = memoizes && !(expression instanceof ColumnReference || expression instanceof Constant)
+        Expression key = optimization == Optimization.ALL
+                        && !(expression instanceof ColumnReference || expression instanceof Constant)
                 ? MemoKeys.findKey(expression)
                 : null;
         if (key != null) {
             return new MemoizingNode(
                     compileValue(key), key.type(), MemoKeys.replaceKey(expression, key), isNullFalse, context);
+        }
+        RoundedProduct product = optimization == Optimization.NONE ? null : RoundedProduct.findIn(expression);
+        if (product != null) {
+            return new RoundedProductNode(
+                    product, compileValues(Lists.transform(product.factors(), RoundedProduct.Factor::value)), context);
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) -> (batch, _) -> batch.getColumn(index);
@@ -106,14 +122,7 @@ final class NodeCompiler {
                 throw new IllegalArgumentException("parameter at index %s is not bound".formatted(parameter.index()));
             case Call call -> {
                 FunctionDefinition definition = FunctionCatalog.getDefinition(call.signature());
-                yield compileKernel(definition.createKernel(call, context), definition.isStrict(), call.arguments());
-            }
-            case Cast cast
-            when RoundedDivisionKernel.canCompute(cast) -> {
-                Call division = (Call) cast.operand();
-                Kernel kernel =
-                        FunctionCatalog.getDefinition(division.signature()).createKernel(division, context);
-                yield compileKernel(new RoundedDivisionKernel(cast, kernel, context), true, division.arguments());
+                yield compileKernel(definition.createKernel(call, context), definition.isStrict(), getOperands(call));
             }
             case Cast cast ->
                 CastKernels.isIdentity(cast.operand().type(), cast.type())
@@ -133,12 +142,31 @@ final class NodeCompiler {
         };
     }
 
-    private Node compileKernel(Kernel kernel, boolean isStrict, List<Expression> arguments) {
-        Node[] nodes = new Node[arguments.size()];
-        for (int index = 0; index < nodes.length; index++) {
-            nodes[index] = compileValue(arguments.get(index));
+    /** Returns the arguments of {@code call}. Those of nested concatenations are flattened, so that each byte is copied once. */
+    private static List<Expression> getOperands(Call call) {
+        if (!call.signature().equals(CONCATENATION)) {
+            return call.arguments();
         }
-        return new KernelNode(kernel, isStrict, nodes);
+        List<Expression> operands = new ArrayList<>();
+        for (Expression argument : call.arguments()) {
+            operands.addAll(
+                    argument instanceof Call nested && nested.signature().equals(CONCATENATION)
+                            ? getOperands(nested)
+                            : List.of(argument));
+        }
+        return operands;
+    }
+
+    private Node compileKernel(Kernel kernel, boolean isStrict, List<Expression> arguments) {
+        return new KernelNode(kernel, isStrict, compileValues(arguments));
+    }
+
+    private Node[] compileValues(List<Expression> expressions) {
+        Node[] nodes = new Node[expressions.size()];
+        for (int index = 0; index < nodes.length; index++) {
+            nodes[index] = compileValue(expressions.get(index));
+        }
+        return nodes;
     }
 
     private Operand[] compileOperands(List<Expression> expressions, boolean isNullFalse) {

@@ -7,6 +7,7 @@ import gangway.columnar.TypeKind;
 import gangway.expression.Expression.Call;
 import gangway.expression.value.Integers;
 import gangway.expression.value.Numerics;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** Kernels for {@code + - * /}. */
@@ -66,6 +67,31 @@ public final class ArithmeticKernels {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 results[rowIndex] = dividends[rowIndex] - results[rowIndex] * divisors[rowIndex];
             }
+            return new LongVector(results, nulls);
+        };
+    }
+
+    /** Creates a kernel for {@code trunc}, {@code floor} or {@code ceil} that removes {@code digitCount} digits of unscaled values. */
+    public static Kernel createTruncationKernel(int digitCount, RoundingMode mode, Kernel fallback) {
+        KernelBuffers buffers = new KernelBuffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] results = buffers.getLongs(rowCount);
+            return arguments[0] instanceof LongVector longs
+                            && LongLoops.divideDirected(
+                                    longs.values(), Numerics.getPowerOfTen(digitCount), mode, results, rowCount)
+                    ? new LongVector(results, nulls)
+                    : fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    public static Kernel createSignumKernel(Kernel fallback) {
+        KernelBuffers buffers = new KernelBuffers();
+        return (arguments, rowCount, nulls) -> {
+            if (!(arguments[0] instanceof LongVector longs)) {
+                return fallback.apply(arguments, rowCount, nulls);
+            }
+            long[] results = buffers.getLongs(rowCount);
+            LongLoops.computeSigns(longs.values(), results, rowCount);
             return new LongVector(results, nulls);
         };
     }

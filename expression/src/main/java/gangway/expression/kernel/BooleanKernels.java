@@ -50,13 +50,19 @@ public final class BooleanKernels {
             boolean[] skipped = buffers.mergeFlags(
                     buffers.mergeFlags(nulls, arguments[0].nulls(), rowCount), arguments[1].nulls(), rowCount);
             long[] results = comparison.apply(arguments, rowCount, skipped).values();
-            for (int rowIndex = 0; skipped != null && rowIndex < rowCount; rowIndex++) {
-                if (skipped[rowIndex]) {
-                    results[rowIndex] = operator.acceptsOrder(
-                                    Boolean.compare(arguments[0].isNull(rowIndex), arguments[1].isNull(rowIndex)))
-                            ? 1
-                            : 0;
-                }
+            long distinctResult = operator.acceptsOrder(1) ? 1 : 0;
+            if (skipped != null) {
+                FlagLoops.replaceFlagged(results, skipped, rowCount, distinctResult, results);
+            }
+            boolean[] leftNulls = arguments[0].nulls();
+            boolean[] rightNulls = arguments[1].nulls();
+            if (leftNulls != null && rightNulls != null) {
+                FlagLoops.replaceFlagged(
+                        results,
+                        buffers.intersectFlags(leftNulls, rightNulls, rowCount),
+                        rowCount,
+                        1 - distinctResult,
+                        results);
             }
             return new LongVector(results, nulls);
         };

@@ -1,15 +1,19 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.DataType;
-import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.FlagLoops;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.TextRows;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ public final class BranchSelector {
     private final KernelBuffers buffers = new KernelBuffers();
     private final KernelBuffers choiceBuffers = new KernelBuffers();
     private final DictionaryMerger dictionaries = new DictionaryMerger();
+    private final OutputBuffer text = new OutputBuffer();
     private DecimalVector decimals = DecimalVector.EMPTY;
 
     public BranchSelector(DataType type, int branchCount) {
@@ -46,53 +51,84 @@ public final class BranchSelector {
     }
 
     public Vector mergeResults(long[] choices, int rowCount) {
+        Vector values = haveOneClass() ? mergeValues(choices, rowCount) : null;
+        if (values == null && builder.getType().getRepresentation() == TypeKind.Representation.TEXT) {
+            values = mergeText(choices, rowCount);
+        }
+        return values == null ? copyChosenRows(choices, rowCount) : values.withNulls(mergeNulls(choices, rowCount));
+    }
+
+    private boolean haveOneClass() {
         for (Vector result : branchResults) {
             if (result.getClass() != branchResults[0].getClass()) {
-                return copyChosenRows(choices, rowCount);
+                return false;
             }
         }
-        Vector values = switch (branchResults[0]) {
-            case LongVector _ -> mergeLongs(choices, rowCount);
+        return true;
+    }
+
+    private @Nullable Vector mergeValues(long[] choices, int rowCount) {
+        return switch (branchResults[0]) {
+            case LongVector _ ->
+                new LongVector(
+                        mergeLongs(
+                                result -> ((LongVector) result).values(),
+                                choices,
+                                rowCount,
+                                buffers.getLongs(rowCount)),
+                        null);
             case DoubleVector _ -> mergeDoubles(choices, rowCount);
             case DecimalVector _ -> mergeDecimals(choices, rowCount);
             case DictionaryVector _ -> dictionaries.mergeVectors(branchResults, choices, rowCount);
             default -> null;
         };
-        return values == null ? copyChosenRows(choices, rowCount) : values.withNulls(mergeNulls(choices, rowCount));
     }
 
     private Vector mergeDoubles(long[] choices, int rowCount) {
+        double[][] sources = new double[branchResults.length][];
+        Arrays.setAll(sources, index -> ((DoubleVector) branchResults[index]).values());
         double[] results = buffers.getDoubles(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            results[rowIndex] = ((DoubleVector) branchResults[(int) choices[rowIndex]]).values()[rowIndex];
+            results[rowIndex] = sources[(int) choices[rowIndex]][rowIndex];
         }
         return new DoubleVector(results, null);
     }
 
     private Vector mergeDecimals(long[] choices, int rowCount) {
         decimals = decimals.ensureCapacity(rowCount);
-        Decimal value = new Decimal();
+        byte[][] sources = new byte[branchResults.length][];
+        Arrays.setAll(sources, index -> ((DecimalVector) branchResults[index]).scales());
+        byte[] scales = decimals.scales();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            value.loadRow((DecimalVector) branchResults[(int) choices[rowIndex]], rowIndex)
-                    .storeRow(decimals, rowIndex);
+            scales[rowIndex] = sources[(int) choices[rowIndex]][rowIndex];
         }
-        return decimals;
+        return new DecimalVector(
+                mergeLongs(result -> ((DecimalVector) result).highs(), choices, rowCount, decimals.highs()),
+                mergeLongs(result -> ((DecimalVector) result).lows(), choices, rowCount, decimals.lows()),
+                scales,
+                null);
     }
 
-    private Vector mergeLongs(long[] choices, int rowCount) {
-        long[] merged = ((LongVector) branchResults[0]).values();
+    private Vector mergeText(long[] choices, int rowCount) {
+        TextRows[] sources = new TextRows[branchResults.length];
+        Arrays.setAll(sources, index -> TextRows.of(branchResults[index]).withCodes(rowCount));
+        int[] offsets = buffers.getInts(rowCount + 1);
+        text.truncate(0);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sources[(int) choices[rowIndex]].writeRow(rowIndex, text);
+            offsets[rowIndex + 1] = text.getLength();
+        }
+        return new TextVector(text.getBytes(), offsets, null);
+    }
+
+    private long[] mergeLongs(Function<Vector, long[]> accessor, long[] choices, int rowCount, long[] results) {
+        long[] merged = accessor.apply(branchResults[0]);
         for (int branchIndex = 1; branchIndex < branchResults.length; branchIndex++) {
-            long[] results = buffers.getLongs(rowCount);
             blendValues(
-                    merged,
-                    ((LongVector) branchResults[branchIndex]).values(),
-                    choices,
-                    branchIndex - 1,
-                    results,
-                    rowCount);
+                    merged, accessor.apply(branchResults[branchIndex]), choices, branchIndex - 1, results, rowCount);
             merged = results;
         }
-        return new LongVector(merged, null);
+        return merged;
     }
 
     private static void blendValues(

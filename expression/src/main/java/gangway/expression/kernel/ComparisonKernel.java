@@ -2,7 +2,10 @@ package gangway.expression.kernel;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.Gatherer;
 import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
@@ -24,6 +27,8 @@ public final class ComparisonKernel implements Kernel {
     private final int resultBits;
 
     private final KernelBuffers buffers = new KernelBuffers();
+    private final KernelBuffers leftBuffers = new KernelBuffers();
+    private final KernelBuffers rightBuffers = new KernelBuffers();
     private @Nullable Kernel decimalKernel;
 
     public ComparisonKernel(ComparisonOperator operator, DataType leftType, DataType rightType) {
@@ -45,11 +50,9 @@ public final class ComparisonKernel implements Kernel {
         } else if (arguments[0] instanceof DoubleVector left && arguments[1] instanceof DoubleVector right) {
             compareDoubles(left.values(), right.values(), results, rowCount);
         } else if (leftType.getRepresentation() == Representation.TEXT) {
-            compareText(TextRows.of(arguments[0]), TextRows.of(arguments[1]), nulls, results, rowCount);
+            compareText(arguments[0], arguments[1], results, rowCount);
         } else if (arguments[0] instanceof IntervalVector left && arguments[1] instanceof IntervalVector right) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                results[rowIndex] = getResult(left.compareRows(rowIndex, right, rowIndex));
-            }
+            compareIntervals(left, right, results, rowCount);
         } else if (leftType.kind() == TypeKind.NUMERIC) {
             return (LongVector) getDecimalKernel().apply(arguments, rowCount, nulls);
         } else {
@@ -70,30 +73,69 @@ public final class ComparisonKernel implements Kernel {
     }
 
     private void compareDoubles(double[] left, double[] right, long[] results, int rowCount) {
+        compareLongs(
+                computeKeys(left, rowCount, leftBuffers),
+                computeKeys(right, rowCount, rightBuffers),
+                results,
+                rowCount);
+    }
+
+    private static long[] computeKeys(double[] values, int rowCount, KernelBuffers keyBuffers) {
+        long[] keys = keyBuffers.getLongs(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            results[rowIndex] = getResult(
-                    Long.compare(Values.toSortableBits(left[rowIndex]), Values.toSortableBits(right[rowIndex])));
+            keys[rowIndex] = Values.toSortableBits(values[rowIndex]);
+        }
+        return keys;
+    }
+
+    private void compareIntervals(IntervalVector left, IntervalVector right, long[] results, int rowCount) {
+        long[] leftMicros = leftBuffers.getLongs(rowCount);
+        long[] rightMicros = rightBuffers.getLongs(rowCount);
+        if (DateTimeKernels.convertToMicros(left, rowCount, leftMicros)
+                && DateTimeKernels.convertToMicros(right, rowCount, rightMicros)) {
+            compareLongs(leftMicros, rightMicros, results, rowCount);
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = getResult(left.compareRows(rowIndex, right, rowIndex));
         }
     }
 
-    private void compareText(TextRows left, TextRows right, boolean @Nullable [] nulls, long[] results, int rowCount) {
-        boolean isEquality = getResult(-1) == getResult(1);
+    /** Compares a few bytes of all rows without a branch, and then the rows that those leave undecided. */
+    private void compareText(Vector leftText, Vector rightText, long[] results, int rowCount) {
+        long[] leftKeys = computeKeys(leftText, rowCount, leftBuffers.getLongs(rowCount), results);
+        long[] rightKeys = computeKeys(rightText, rowCount, rightBuffers.getLongs(rowCount), results);
+        compareLongs(leftKeys, rightKeys, results, rowCount);
+        TextRows left = TextRows.of(leftText);
+        TextRows right = TextRows.of(rightText);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (nulls == null || !nulls[rowIndex]) {
-                int leftStart = left.getStart(rowIndex);
-                int leftEnd = left.getEnd(rowIndex);
-                int rightStart = right.getStart(rowIndex);
-                int rightEnd = right.getEnd(rowIndex);
-                results[rowIndex] = getResult(
-                        isEquality
-                                        && (leftEnd - leftStart != rightEnd - rightStart
-                                                || (leftEnd > leftStart
-                                                        && left.bytes()[leftEnd - 1] != right.bytes()[rightEnd - 1]))
-                                ? 1
-                                : Arrays.compareUnsigned(
-                                        left.bytes(), leftStart, leftEnd, right.bytes(), rightStart, rightEnd));
+            if (TextRows.isUndecided(leftKeys[rowIndex], rightKeys[rowIndex])) {
+                results[rowIndex] = getResult(Arrays.compareUnsigned(
+                        left.bytes(),
+                        left.getStart(rowIndex),
+                        left.getEnd(rowIndex),
+                        right.bytes(),
+                        right.getStart(rowIndex),
+                        right.getEnd(rowIndex)));
             }
         }
+    }
+
+    private long[] computeKeys(Vector text, int rowCount, long[] keys, long[] entryKeys) {
+        if (text instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] _)
+                && dictionary.getSize() <= rowCount / 2) {
+            long[] keysByCode = computeKeys(dictionary.getEntries(), dictionary.getSize(), entryKeys, keys);
+            if (dictionary.getSize() == 1) {
+                Arrays.fill(keys, 0, rowCount, keysByCode[0]);
+            } else {
+                Gatherer.gatherLongs(keysByCode, codes, 0, rowCount, keys, 0);
+            }
+        } else if (getResult(-1) == getResult(1)) {
+            TextRows.of(text).computeSuffixKeys(rowCount, keys);
+        } else {
+            TextRows.of(text).computePrefixKeys(rowCount, keys);
+        }
+        return keys;
     }
 
     private Kernel getDecimalKernel() {

@@ -2,6 +2,7 @@ package gangway.expression.kernel;
 
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 
+import gangway.columnar.DoubleVector;
 import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -52,9 +53,7 @@ public final class DateTimeKernels {
             long[] timestamps = ((LongVector) arguments[0]).values();
             long[] results = buffers.getLongs(rowCount);
             boolean isExact = convertToMicros((IntervalVector) arguments[1], rowCount, results)
-                    && (operator == ArithmeticOperator.ADD
-                            ? LongLoops.add(timestamps, results, results, rowCount)
-                            : LongLoops.subtract(timestamps, results, results, rowCount))
+                    && addOrSubtract(operator, timestamps, results, results, rowCount)
                     && LongLoops.areInRange(
                             results,
                             nulls,
@@ -63,6 +62,90 @@ public final class DateTimeKernels {
                             DateTimes.TIMESTAMP_END_DATE * MICROS_PER_DAY - 1);
             return isExact ? new LongVector(results, nulls) : fallback.apply(arguments, rowCount, nulls);
         };
+    }
+
+    /** Creates a kernel that applies {@code addition} to the midnights of dates. */
+    public static Kernel createDateAddition(Kernel addition) {
+        Kernel conversion =
+                createDateToTimestamp(LongKernels.createUnary(0, date -> DateTimes.createTimestamp(date, 0)));
+        return (arguments, rowCount, nulls) -> addition.apply(
+                new Vector[] {conversion.apply(arguments, rowCount, nulls), arguments[1]}, rowCount, nulls);
+    }
+
+    /** Creates a kernel that multiplies intervals by whole numbers, for which no field carries into the next. */
+    public static Kernel createIntervalProduct(Kernel fallback) {
+        return new Kernel() {
+            private IntervalVector results = IntervalVector.EMPTY;
+
+            @Override
+            public Vector apply(Vector[] arguments, int rowCount, boolean @Nullable [] nulls) {
+                results = results.ensureCapacity(rowCount);
+                return multiplyFields(
+                                (IntervalVector) arguments[0],
+                                ((DoubleVector) arguments[1]).values(),
+                                rowCount,
+                                results)
+                        ? results.withNulls(nulls)
+                        : fallback.apply(arguments, rowCount, nulls);
+            }
+        };
+    }
+
+    private static boolean multiplyFields(
+            IntervalVector intervals, double[] factors, int rowCount, IntervalVector results) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long factor = (int) factors[rowIndex];
+            long months = intervals.months()[rowIndex] * factor;
+            long days = intervals.days()[rowIndex] * factor;
+            double micros = (double) intervals.micros()[rowIndex] * factors[rowIndex];
+            if ((double) factor != factors[rowIndex]
+                    || (Math.abs(months) | Math.abs(days)) >= Integer.MAX_VALUE
+                    || Math.abs(micros) >= LongLoops.MAX_EXACT_DOUBLE) {
+                return false;
+            }
+            results.months()[rowIndex] = (int) months;
+            results.days()[rowIndex] = (int) days;
+            results.micros()[rowIndex] = (long) micros;
+        }
+        return true;
+    }
+
+    /** Creates a kernel for the hour of the timestamp without a time zone in its second argument. */
+    public static Kernel createHourExtraction() {
+        KernelBuffers buffers = new KernelBuffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] timestamps = ((LongVector) arguments[1]).values();
+            long[] hours = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                hours[rowIndex] = DateTimes.getTimeOfDay(timestamps[rowIndex]) / DateTimes.MICROS_PER_HOUR;
+            }
+            return new LongVector(hours, nulls);
+        };
+    }
+
+    /** Creates a kernel for a sum or difference of dates and day counts. {@code fallback} gets the results outside the usual range. */
+    public static Kernel createDayArithmetic(ArithmeticOperator operator, Kernel fallback) {
+        KernelBuffers buffers = new KernelBuffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] results = buffers.getLongs(rowCount);
+            return addOrSubtract(
+                                    operator,
+                                    ((LongVector) arguments[0]).values(),
+                                    ((LongVector) arguments[1]).values(),
+                                    results,
+                                    rowCount)
+                            && LongLoops.areInRange(
+                                    results, nulls, rowCount, DateTimes.MIN_DATE, DateTimes.TIMESTAMP_END_DATE)
+                    ? new LongVector(results, nulls)
+                    : fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    private static boolean addOrSubtract(
+            ArithmeticOperator operator, long[] left, long[] right, long[] results, int rowCount) {
+        return operator == ArithmeticOperator.ADD
+                ? LongLoops.add(left, right, results, rowCount)
+                : LongLoops.subtract(left, right, results, rowCount);
     }
 
     static Kernel createDateToTimestamp(Kernel fallback) {
@@ -91,15 +174,16 @@ public final class DateTimeKernels {
     }
 
     /** Returns false if an interval has months, or is so long that its microseconds might overflow. */
-    private static boolean convertToMicros(IntervalVector intervals, int rowCount, long[] results) {
-        long excessBits = 0;
+    static boolean convertToMicros(IntervalVector intervals, int rowCount, long[] results) {
+        int[] months = intervals.months();
+        int[] days = intervals.days();
+        int excessBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long days = intervals.days()[rowIndex];
-            long micros = intervals.micros()[rowIndex];
-            excessBits |=
-                    intervals.months()[rowIndex] | ((days ^ (days >> 63)) >> 25) | ((micros ^ (micros >> 63)) >> 62);
-            results[rowIndex] = days * MICROS_PER_DAY + micros;
+            excessBits |= months[rowIndex] | ((days[rowIndex] ^ (days[rowIndex] >> 31)) >> 25);
         }
-        return excessBits == 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = days[rowIndex] * MICROS_PER_DAY;
+        }
+        return excessBits == 0 && LongLoops.add(results, intervals.micros(), results, rowCount);
     }
 }

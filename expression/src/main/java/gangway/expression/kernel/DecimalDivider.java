@@ -5,8 +5,6 @@ import static gangway.expression.kernel.DecimalKernel.DEFERRED;
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.expression.kernel.DecimalKernel.Coverage;
-import gangway.expression.value.Numerics;
-import java.util.Arrays;
 
 /**
  * Divides a batch of 64-bit numerics as {@link Decimal} does, with one correction and a remainder that fits in a long. Each
@@ -17,15 +15,13 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
     private static final int OMITTED_BIT_COUNT = 16;
 
     /** Within these limits, the remainder is below 2^63 and the correction below {@link #CORRECTION_BIAS}. */
-    private static final double MAX_DIVISOR = 0x1p45;
+    private static final int MAX_DIVISOR_BITS = 45;
 
-    private static final double MAX_SCALED_DIVIDEND = 0x1p110;
-    private static final double MAX_QUOTIENT = 0x1p78;
+    private static final int MAX_SCALED_DIVIDEND_BITS = 110;
+    private static final int MAX_QUOTIENT_BITS = 78;
 
     /** Makes a correction positive, so that a cast rounds it down. */
     private static final long CORRECTION_BIAS = 1L << 31;
-
-    private static final long GROUP_BASE = 10_000;
 
     private final KernelBuffers dividendBuffers = new KernelBuffers();
     private final KernelBuffers divisorBuffers = new KernelBuffers();
@@ -36,37 +32,23 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         long[] divisors = divisorBuffers.getLongs(rowCount);
         long[] highs = results.highs();
         long[] lows = results.lows();
-        if (!computeRanks(first, rowCount, dividends, highs) || !computeRanks(second, rowCount, divisors, lows)) {
+        long dividendBits = removeSigns(first.lows(), rowCount, dividends);
+        long divisorBits = removeSigns(second.lows(), rowCount, divisors);
+        if ((dividendBits | divisorBits) < 0 || !first.fitsInLongs(rowCount) || !second.fitsInLongs(rowCount)) {
             return Coverage.NONE;
         }
+        QuotientScales.computeRanks(dividends, dividendBits, first.scales(), rowCount, highs);
+        QuotientScales.computeRanks(divisors, divisorBits, second.scales(), rowCount, lows);
         double[] estimates = dividendBuffers.getDoubles(rowCount);
+        boolean areScalesInRange =
+                QuotientScales.chooseScales(first.scales(), second.scales(), rowCount, results, estimates);
+        scaleDividends(highs, rowCount, dividends, estimates);
+        long leadingBits = estimateQuotients(estimates, divisors, rowCount, highs);
         Coverage coverage = Coverage.ALL;
-        byte[] firstScales = first.scales();
-        byte[] secondScales = second.scales();
-        byte[] scales = results.scales();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int minScale = Math.max(firstScales[rowIndex], secondScales[rowIndex]);
-            int scale = Math.min(
-                    Numerics.getQuotientScale((int) highs[rowIndex], (int) lows[rowIndex], minScale), DEFERRED);
-            int exponent = scale + secondScales[rowIndex] - firstScales[rowIndex];
-            double dividend = (double) dividends[rowIndex] * Decimal.estimatePower(exponent);
-            double divisor = (double) divisors[rowIndex];
-            estimates[rowIndex] = dividend;
-            dividends[rowIndex] *= Decimal.getPowerLow(exponent);
-            scales[rowIndex] = (byte) scale;
-            if (dividend >= MAX_SCALED_DIVIDEND
-                    || dividend >= MAX_QUOTIENT * divisor
-                    || divisor >= MAX_DIVISOR
-                    || scale == DEFERRED) {
-                // The row may be NULL. A large value there would keep later steps from their batch functions.
-                estimates[rowIndex] = 0;
-                dividends[rowIndex] = 0;
-                divisors[rowIndex] = 1;
-                scales[rowIndex] = DEFERRED;
-                coverage = Coverage.SOME;
-            }
+        if (!areScalesInRange || !isWithinLimits(leadingBits, divisorBits)) {
+            deferRows(dividends, divisors, rowCount, results);
+            coverage = Coverage.SOME;
         }
-        estimateQuotients(estimates, divisors, rowCount, highs);
         computeRemainders(dividends, divisors, highs, rowCount);
         estimateCorrections(dividends, divisors, rowCount, lows);
         addCorrections(dividends, divisors, rowCount, highs, lows);
@@ -74,29 +56,32 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         return coverage;
     }
 
-    /** Writes each row's magnitude and {@link Numerics#getLeadingRank}, or returns false if a magnitude exceeds a long. */
-    private static boolean computeRanks(DecimalVector values, int rowCount, long[] magnitudes, long[] ranks) {
-        long allBits = removeSigns(values.lows(), rowCount, magnitudes);
-        if (allBits < 0 || !values.fitsInLongs(rowCount)) {
-            return false;
+    private static void scaleDividends(long[] powers, int rowCount, long[] dividends, double[] estimates) {
+        EstimateLoops.multiplyByLongs(dividends, rowCount, estimates);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            dividends[rowIndex] *= powers[rowIndex];
         }
-        byte[] scales = values.scales();
-        if (rowCount > 1
-                && allBits < LongLoops.MAX_EXACT_DOUBLE / 1000
-                && Arrays.equals(scales, 0, rowCount - 1, scales, 1, rowCount)) {
-            int fractionGroupCount = Math.ceilDiv(scales[0], Numerics.DIGITS_PER_GROUP);
-            LongLoops.multiplyByConstant(
-                    magnitudes,
-                    Numerics.getPowerOfTen(fractionGroupCount * Numerics.DIGITS_PER_GROUP - scales[0]),
-                    ranks,
-                    rowCount);
-            convertToRanks(ranks, (long) fractionGroupCount << Numerics.GROUP_BIT_COUNT, rowCount);
-        } else {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                ranks[rowIndex] = Numerics.getLeadingRank(magnitudes[rowIndex], scales[rowIndex]);
+    }
+
+    private static boolean isWithinLimits(long leadingBits, long divisor) {
+        int quotientBits = Long.SIZE - Long.numberOfLeadingZeros(leadingBits) + OMITTED_BIT_COUNT;
+        int divisorBits = Long.SIZE - Long.numberOfLeadingZeros(divisor);
+        return quotientBits <= MAX_QUOTIENT_BITS
+                && divisorBits <= MAX_DIVISOR_BITS
+                && quotientBits + divisorBits <= MAX_SCALED_DIVIDEND_BITS;
+    }
+
+    private static void deferRows(long[] dividends, long[] divisors, int rowCount, DecimalVector results) {
+        long[] leadingBits = results.highs();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!isWithinLimits(leadingBits[rowIndex], divisors[rowIndex])) {
+                // The row may be NULL. A large value there would keep later steps from their batch functions.
+                leadingBits[rowIndex] = 0;
+                dividends[rowIndex] = 0;
+                divisors[rowIndex] = 1;
+                results.scales()[rowIndex] = DEFERRED;
             }
         }
-        return true;
     }
 
     private static long removeSigns(long[] values, int rowCount, long[] magnitudes) {
@@ -108,27 +93,15 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         return allBits;
     }
 
-    /** Replaces integers of up to four base-10000 digits by their ranks, less {@code offset} unless they are zero. */
-    private static void convertToRanks(long[] values, long offset, int rowCount) {
-        long square = GROUP_BASE * GROUP_BASE;
-        long cube = square * GROUP_BASE;
+    /** Returns the bitwise OR of the results. That for a divisor of zero is the greatest long, even for a dividend of zero. */
+    private static long estimateQuotients(double[] dividends, long[] divisors, int rowCount, long[] leadingBits) {
+        long allBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long value = values[rowIndex];
-            long hasTwo = (GROUP_BASE - 1 - value) >> 63;
-            long hasThree = (square - 1 - value) >> 63;
-            long hasFour = (cube - 1 - value) >> 63;
-            long unit =
-                    1 + (hasTwo & (GROUP_BASE - 1)) + (hasThree & (square - GROUP_BASE)) + (hasFour & (cube - square));
-            values[rowIndex] = (long) ((double) value / (double) unit)
-                    - ((hasTwo + hasThree + hasFour) << Numerics.GROUP_BIT_COUNT)
-                    - (offset & (-value >> 63));
+            long bits = (long) ((dividends[rowIndex] + 0x1p-64) / (double) (divisors[rowIndex] << OMITTED_BIT_COUNT));
+            leadingBits[rowIndex] = bits;
+            allBits |= bits;
         }
-    }
-
-    private static void estimateQuotients(double[] dividends, long[] divisors, int rowCount, long[] leadingBits) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            leadingBits[rowIndex] = (long) (dividends[rowIndex] / (double) (divisors[rowIndex] << OMITTED_BIT_COUNT));
-        }
+        return allBits;
     }
 
     /** Replaces each dividend, which is known modulo 2^64. Adding half the divisor makes the quotient round half up. */

@@ -98,8 +98,12 @@ public final class DecimalKernel implements Kernel {
         Decimal second = new Decimal();
         DecimalVector target = results;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if ((coverage == Coverage.NONE || target.scales()[rowIndex] == DEFERRED)
-                    && (nulls == null || !nulls[rowIndex])) {
+            if (coverage == Coverage.NONE || target.scales()[rowIndex] == DEFERRED) {
+                if (nulls != null && nulls[rowIndex]) {
+                    // The scale of a deferred row would keep later steps from their batch functions.
+                    target.scales()[rowIndex] = 0;
+                    continue;
+                }
                 if (!function.apply(first.loadRow(firsts, rowIndex), second.loadRow(seconds, rowIndex))) {
                     return false;
                 }

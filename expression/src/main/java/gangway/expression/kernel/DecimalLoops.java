@@ -46,18 +46,14 @@ final class DecimalLoops {
                     / Decimal.estimatePower(values.scales()[rowIndex]);
             double rounded = Math.rint(scaled);
             results.lows()[rowIndex] = (long) rounded;
-            if (!isCertain(scaled, rounded) || Math.abs(rounded) > (double) maxResult) {
+            if (!(EstimateLoops.computeMargin(scaled, MAX_RELATIVE_ERROR) > 0)
+                    || Math.abs(rounded) > (double) maxResult) {
                 results.scales()[rowIndex] = DEFERRED;
                 coverage = Coverage.SOME;
             }
         }
         DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
         return coverage;
-    }
-
-    /** Returns whether every value within the error of {@code estimate} rounds to the integer {@code rounded}. */
-    static boolean isCertain(double estimate, double rounded) {
-        return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
     }
 
     private static boolean addScales(byte[] first, byte[] second, int rowCount, byte[] sums) {

@@ -76,4 +76,14 @@ public final class KernelBuffers {
         }
         return merged;
     }
+
+    /** Returns the intersection of two sets of flags, in this object's flag array. */
+    @SuppressWarnings("ShortCircuitBoolean") // A branch would prevent vectorization.
+    boolean[] intersectFlags(boolean[] left, boolean[] right, int rowCount) {
+        boolean[] common = getFlags(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            common[rowIndex] = left[rowIndex] & right[rowIndex];
+        }
+        return common;
+    }
 }

@@ -1,9 +1,10 @@
 package gangway.expression.kernel;
 
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** Branch-free loops over long arrays, each in its own method so that the JIT compiler vectorizes it. */
-final class LongLoops {
+public final class LongLoops {
     static final long MAX_EXACT_DOUBLE = 1L << 53;
 
     private LongLoops() {}
@@ -119,7 +120,7 @@ final class LongLoops {
     }
 
     /** Returns whether every non-null value is between {@code min} and {@code max}, inclusive. */
-    static boolean areInRange(long[] values, boolean @Nullable [] nulls, int rowCount, long min, long max) {
+    public static boolean areInRange(long[] values, boolean @Nullable [] nulls, int rowCount, long min, long max) {
         if ((min == Long.MIN_VALUE && max == Long.MAX_VALUE) || areAllInRange(values, rowCount, min, max)) {
             return true;
         }
@@ -131,17 +132,40 @@ final class LongLoops {
         return true;
     }
 
+    /** May return false if the magnitude of a value exceeds half of that of a bound. */
     private static boolean areAllInRange(long[] values, int rowCount, long min, long max) {
-        long signBits = 0;
+        long magnitudeBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            signBits |= computeLessSign(values[rowIndex], min) | computeLessSign(max, values[rowIndex]);
+            magnitudeBits |= values[rowIndex] ^ (values[rowIndex] >> 63);
         }
-        return signBits >= 0;
+        return magnitudeBits <= max && ~magnitudeBits >= min;
     }
 
     /** Returns a value that is negative if {@code left < right}: the difference, corrected for overflow. */
     private static long computeLessSign(long left, long right) {
         long difference = left - right;
         return difference ^ ((left ^ right) & (difference ^ left));
+    }
+
+    /** Divides by a positive {@code divisor} and rounds in a {@code mode} other than to the nearest, or returns false if a value is too large. */
+    static boolean divideDirected(long[] values, long divisor, RoundingMode mode, long[] results, int rowCount) {
+        if (divisor >= MAX_EXACT_DOUBLE / 2
+                || !areAllInRange(values, rowCount, -MAX_EXACT_DOUBLE / 2, MAX_EXACT_DOUBLE / 2)) {
+            return false;
+        }
+        long positiveBias = mode == RoundingMode.CEILING ? divisor - 1 : 0;
+        long biasStep = mode == RoundingMode.DOWN ? 0 : divisor - 1;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long value = values[rowIndex];
+            results[rowIndex] =
+                    (long) ((double) (value + positiveBias - (biasStep & (value >> 63))) / (double) divisor);
+        }
+        return true;
+    }
+
+    static void computeSigns(long[] values, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = Long.signum(values[rowIndex]);
+        }
     }
 }

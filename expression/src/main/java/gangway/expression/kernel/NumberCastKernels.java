@@ -113,8 +113,7 @@ final class NumberCastKernels {
                 double rounded = Math.rint(scaled);
                 if (nulls != null && nulls[rowIndex]) {
                     results.appendNull();
-                } else if (Math.abs(rounded) <= max
-                        && 0.5 - Math.abs(scaled - rounded) > Math.abs(scaled) * MAX_CONVERSION_ERROR) {
+                } else if (Math.abs(rounded) <= max && EstimateLoops.computeMargin(scaled, MAX_CONVERSION_ERROR) > 0) {
                     results.appendLong((long) rounded);
                 } else {
                     results.appendValue(converter.apply(values[rowIndex]));

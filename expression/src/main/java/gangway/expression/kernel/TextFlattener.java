@@ -1,5 +1,6 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.expression.text.OutputBuffer;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class TextFlattener {
     private final OutputBuffer output = new OutputBuffer();
     private final KernelBuffers buffers = new KernelBuffers();
+    private final RowSelection selection = new RowSelection();
     private final Row row;
 
     /** {@code row} accounts for the memory. */
@@ -19,7 +21,11 @@ final class TextFlattener {
 
     /** Returns the rows of {@code text}, valid until the next call. Those in {@code skipped} may be empty. */
     TextVector flattenRows(Vector text, int rowCount, boolean @Nullable [] skipped) {
-        if (text instanceof TextVector flat && (skipped == null || countFlags(skipped, rowCount) < rowCount * 3 / 4)) {
+        selection.selectAll(rowCount);
+        if (skipped != null) {
+            selection.retainFlags(skipped, false);
+        }
+        if (text instanceof TextVector flat && !selection.isSparse()) {
             return flat;
         }
         TextRows rows = TextRows.of(text);
@@ -33,13 +39,5 @@ final class TextFlattener {
             offsets[rowIndex + 1] = output.getLength();
         }
         return new TextVector(output.getBytes(), offsets, null);
-    }
-
-    private static int countFlags(boolean[] flags, int rowCount) {
-        int count = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            count += flags[rowIndex] ? 1 : 0;
-        }
-        return count;
     }
 }

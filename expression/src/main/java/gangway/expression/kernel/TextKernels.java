@@ -4,14 +4,15 @@ import com.google.common.base.Suppliers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.expression.pattern.LikePattern;
 import gangway.expression.pattern.Regex;
 import gangway.expression.text.CaseConverter;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** String kernels that work on UTF-8 bytes without decoding them. */
 public final class TextKernels {
@@ -22,7 +23,6 @@ public final class TextKernels {
         KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
-            Arrays.fill(results, 0, rowCount, 0);
             pattern.markMatches(
                     TextRows.of(
                             pattern.searchesText()
@@ -39,27 +39,56 @@ public final class TextKernels {
         Supplier<Regex> compiled = Suppliers.memoize(compiler::get);
         TextFlattener flattener = new TextFlattener(row);
         CaseConverter converter = CaseConverter.createToLower();
+        RowSelection selection = new RowSelection();
         KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
-            if (IntStream.range(0, rowCount).allMatch(rowIndex -> nulls != null && nulls[rowIndex])) {
+            selection.selectAll(rowCount);
+            if (nulls != null) {
+                selection.retainFlags(nulls, false);
+            }
+            if (selection.getCount() == 0) {
                 return new LongVector(results, nulls);
             }
             Regex regex = compiled.get();
-            Arrays.fill(results, 0, rowCount, regex.getPrefilters().isEmpty() ? 1 : 0);
             if (!regex.getPrefilters().isEmpty()) {
                 TextVector text = flattener.flattenRows(arguments[0], rowCount, nulls);
                 TextRows rows = TextRows.of(regex.ignoresCase() ? converter.convertRows(text, rowCount) : text);
-                regex.getPrefilters().forEach(prefilter -> prefilter.markMatches(rows, rowCount, results));
+                for (LikePattern prefilter : regex.getPrefilters()) {
+                    prefilter.markMatches(rows, rowCount, results);
+                    selection.markBetween(results, 1, 1);
+                }
+                selection.retainMarked();
             }
             row.setVectors(arguments);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (results[rowIndex] != 0 && (nulls == null || !nulls[rowIndex])) {
-                    row.moveToRow(rowIndex);
-                    results[rowIndex] = regex.hasMatch(row.getUtf8(0)) ? 1 : 0;
-                }
+            int[] candidates = selection.getRows();
+            for (int index = 0; index < selection.getCount(); index++) {
+                row.selectRow(candidates[index]);
+                results[candidates[index]] = regex.hasMatch(row.getUtf8(0)) ? 1 : 0;
             }
             return new LongVector(results, nulls);
+        };
+    }
+
+    /** Creates a kernel that concatenates all of its arguments. */
+    public static Kernel createConcatenation(Row row) {
+        KernelBuffers buffers = new KernelBuffers();
+        OutputBuffer output = new OutputBuffer();
+        return (arguments, rowCount, nulls) -> {
+            TextRows[] parts = new TextRows[arguments.length];
+            Arrays.setAll(parts, index -> TextRows.of(arguments[index]).withCodes(rowCount));
+            int[] offsets = buffers.getInts(rowCount + 1);
+            output.truncate(0);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    for (TextRows part : parts) {
+                        part.writeRow(rowIndex, output);
+                        row.reserveResults(output.getLength());
+                    }
+                }
+                offsets[rowIndex + 1] = output.getLength();
+            }
+            return new TextVector(output.getBytes(), offsets, nulls);
         };
     }
 

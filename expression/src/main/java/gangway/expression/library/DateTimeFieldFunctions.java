@@ -143,6 +143,9 @@ final class DateTimeFieldFunctions {
         if (field == DateTimeField.EPOCH) {
             return Optional.of((arguments, _, nulls) -> arguments[1].withNulls(nulls));
         }
+        if (field == DateTimeField.HOUR && kind == TypeKind.TIMESTAMP) {
+            return Optional.of(DateTimeKernels.createHourExtraction());
+        }
         LongUnaryOperator toLocal = createLocalConversion(kind, context);
         if (field.getTimeUnitMicros() != 0) {
             return Optional.of(LongKernels.createUnary(

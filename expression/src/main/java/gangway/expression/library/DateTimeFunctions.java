@@ -5,6 +5,7 @@ import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
 import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
@@ -14,6 +15,7 @@ import gangway.expression.Volatility;
 import gangway.expression.kernel.ArithmeticOperator;
 import gangway.expression.kernel.DateTimeKernels;
 import gangway.expression.kernel.Kernel;
+import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.UnboxedKernels;
 import gangway.expression.text.TextCodec;
@@ -26,6 +28,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,23 +47,33 @@ final class DateTimeFunctions {
     }
 
     private static void defineDateAndTimeOperators(FunctionLibrary library) {
-        library.defineOnLongs("+(date,int4) date", (date, days) -> DateTimes.checkDate(date + days));
+        defineDayArithmetic(
+                library, "+(date,int4) date", ArithmeticOperator.ADD, (date, days) -> DateTimes.checkDate(date + days));
         library.defineCommuted("+(int4,date) date", "+(date,int4)");
-        library.defineOnLongs("-(date,int4) date", (date, days) -> DateTimes.checkDate(date - days));
-        library.defineOnLongs("-(date,date) int4", (left, right) -> left - right)
+        defineDayArithmetic(
+                library,
+                "-(date,int4) date",
+                ArithmeticOperator.SUBTRACT,
+                (date, days) -> DateTimes.checkDate(date - days));
+        defineDayArithmetic(library, "-(date,date) int4", ArithmeticOperator.SUBTRACT, (left, right) -> left - right)
                 .setInfinityRule(_ -> {
                     throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates");
                 });
         library.defineOnLongs("+(date,time) timestamp", DateTimes::createTimestamp);
         library.defineCommuted("+(time,date) timestamp", "+(date,time)");
-        library.defineUnboxedLong(
-                "+(date,interval) timestamp",
-                row -> DateTimes.addInterval(DateTimes.createTimestamp(row.getLong(0), 0), row.getInterval(1)));
+        for (ArithmeticOperator operator : List.of(ArithmeticOperator.ADD, ArithmeticOperator.SUBTRACT)) {
+            library.define(
+                            operator.getSymbol() + "(date,interval) timestamp",
+                            row -> DateTimes.addInterval(
+                                    DateTimes.createTimestamp(row.getLong(0), 0), getAddend(row, operator)))
+                    .setKernel((call, context, _) ->
+                            DateTimeKernels.createDateAddition(DateTimeKernels.createIntervalAddition(
+                                    operator,
+                                    UnboxedKernels.createLongKernel(
+                                            new Row(call.arguments(), context),
+                                            row -> DateTimes.addInterval(row.getLong(0), getAddend(row, operator))))));
+        }
         library.defineCommuted("+(interval,date) timestamp", "+(date,interval)");
-        library.defineUnboxedLong(
-                "-(date,interval) timestamp",
-                row -> DateTimes.addInterval(
-                        DateTimes.createTimestamp(row.getLong(0), 0), Intervals.negate(row.getInterval(1))));
         library.defineUnboxedLong(
                 "+(time,interval) time",
                 row -> DateTimes.getTimeOfDay(
@@ -78,15 +91,25 @@ final class DateTimeFunctions {
         }
     }
 
+    @CanIgnoreReturnValue
+    private static FunctionDefinition defineDayArithmetic(
+            FunctionLibrary library, String declaration, ArithmeticOperator operator, LongBinaryOperator function) {
+        return library.defineOnLongs(declaration, function)
+                .setKernel(
+                        (_, _, _) -> DateTimeKernels.createDayArithmetic(operator, LongKernels.createBinary(function)));
+    }
+
+    private static Interval getAddend(Row row, ArithmeticOperator operator) {
+        return operator == ArithmeticOperator.ADD ? row.getInterval(1) : Intervals.negate(row.getInterval(1));
+    }
+
     private static void defineTimestampOperators(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         Function<Row, ZoneId> zone = row -> DateTimeFieldFunctions.getZone(row, kind);
         Volatility volatility = DateTimeFieldFunctions.getVolatility(kind);
         for (ArithmeticOperator operator : List.of(ArithmeticOperator.ADD, ArithmeticOperator.SUBTRACT)) {
-            ToLongFunction<Row> function = row -> DateTimes.addInterval(
-                    row.getLong(0),
-                    operator == ArithmeticOperator.ADD ? row.getInterval(1) : Intervals.negate(row.getInterval(1)),
-                    zone.apply(row));
+            ToLongFunction<Row> function =
+                    row -> DateTimes.addInterval(row.getLong(0), getAddend(row, operator), zone.apply(row));
             library.define(declare.apply(operator.getSymbol() + "(T,interval) T"), function::applyAsLong)
                     .setVolatility(volatility)
                     .setKernel((call, context, _) -> {
@@ -127,7 +150,8 @@ final class DateTimeFunctions {
         library.define(
                 "-(interval,interval) interval", row -> Intervals.subtract(row.getInterval(0), row.getInterval(1)));
         library.define("-(interval) interval", row -> Intervals.negate(row.getInterval(0)));
-        library.define("*(interval,float8) interval", row -> Intervals.multiply(row.getInterval(0), row.getDouble(1)));
+        library.define("*(interval,float8) interval", row -> Intervals.multiply(row.getInterval(0), row.getDouble(1)))
+                .setKernel((_, _, boxed) -> DateTimeKernels.createIntervalProduct(boxed));
         library.defineCommuted("*(float8,interval) interval", "*(interval,float8)");
         library.define("/(interval,float8) interval", row -> Intervals.divide(row.getInterval(0), row.getDouble(1)));
         library.define("justify_hours(interval) interval", row -> Intervals.justifyHours(row.getInterval(0)));

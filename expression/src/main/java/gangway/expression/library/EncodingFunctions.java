@@ -32,7 +32,7 @@ final class EncodingFunctions {
             Utf8Slice text = row.getUtf8(0);
             MessageDigest digest = row.getCompiled("MD5", EncodingFunctions::createDigest);
             digest.update(text.getBytes(), text.getStart(), text.getByteCount());
-            output.writeUtf8(HexFormat.of().formatHex(digest.digest()));
+            output.writeHex(digest.digest());
         });
         library.define("md5(bytea) text", row -> HexFormat.of().formatHex(computeDigest(row, "MD5", getBytes(row))));
         for (int bitCount : new int[] {224, 256, 384, 512}) {

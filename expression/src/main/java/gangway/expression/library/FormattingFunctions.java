@@ -55,7 +55,7 @@ final class FormattingFunctions {
                 row -> row.getText(1).isEmpty()
                         ? null
                         : NumberReader.parseNumber(getNumberTemplate(row), row.getText(0)));
-        library.define("format(text,any?...) text", row -> row.isNull(0) ? null : new FormatCall(row).formatArguments())
+        library.defineUnboxedText("format(text,any?...) text", FormatTemplate::writeCall)
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
         library.define("record_out(any...) text", FormattingFunctions::formatRecord)
@@ -98,11 +98,8 @@ final class FormattingFunctions {
         if (row.getText(1).isEmpty()) {
             row.setResultNull();
         } else {
-            DateTimeWriter.writeFields(
-                    row.getCompiled(row.getText(1), DateTimeTemplate::parse),
-                    fields,
-                    row.getSession().timeZone(),
-                    output);
+            row.getCompiled(row.getText(1), row.getSession().timeZone(), DateTimeWriter::new)
+                    .writeFields(fields, output);
         }
     }
 

@@ -8,6 +8,7 @@ import gangway.columnar.Values;
 import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.ArithmeticOperator;
+import gangway.expression.kernel.CachingKernel;
 import gangway.expression.kernel.Row;
 import gangway.expression.value.Floats;
 import gangway.expression.value.Integers;
@@ -128,8 +129,10 @@ final class MathFunctions {
         library.define(
                 "log(numeric) numeric", row -> NumericPowers.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
         library.define(
-                "power(numeric,numeric) numeric",
-                row -> NumericPowers.computePower(row.getNumeric(0), row.getNumeric(1)));
+                        "power(numeric,numeric) numeric",
+                        row -> NumericPowers.computePower(row.getNumeric(0), row.getNumeric(1)))
+                .setKernel(
+                        (call, context, boxed) -> new CachingKernel(call, NumericPowers::computePower, context, boxed));
         library.define(
                 "div(numeric,numeric) numeric", row -> Numerics.divideToInteger(row.getNumeric(0), row.getNumeric(1)));
         library.define("gcd(numeric,numeric) numeric", row -> computeGcd(row.getNumeric(0), row.getNumeric(1)));

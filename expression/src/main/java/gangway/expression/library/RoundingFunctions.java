@@ -2,7 +2,9 @@ package gangway.expression.library;
 
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
+import gangway.expression.kernel.ArithmeticKernels;
 import gangway.expression.kernel.DecimalKernel;
+import gangway.expression.kernel.Kernel;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -32,13 +34,13 @@ final class RoundingFunctions {
                         "sign(numeric) numeric",
                         row -> BigDecimal.valueOf(row.getNumeric(0).signum()))
                 .setRewriter(call -> ArithmeticFunctions.withResultScale(call, 0))
-                .setKernel((call, _, boxed) -> new DecimalKernel(
+                .setKernel((call, _, boxed) -> ArithmeticKernels.createSignumKernel(new DecimalKernel(
                         call,
                         (value, _) -> {
                             value.setValue(value.getSign() >> 1, value.getSign(), 0);
                             return true;
                         },
-                        boxed));
+                        boxed)));
         library.define("scale(numeric) int4", row -> (long) row.getNumeric(0).scale());
         library.define("min_scale(numeric) int4", row ->
                 (long) Math.max(row.getNumeric(0).stripTrailingZeros().scale(), 0));
@@ -52,13 +54,23 @@ final class RoundingFunctions {
         library.define(declaration, row -> Numerics.roundToScale(row.getNumeric(0), row.getInt(1, 0), mode))
                 .setKernel((call, _, boxed) -> {
                     boolean hasDigitCount = call.arguments().size() == 2;
-                    return new DecimalKernel(
+                    Kernel wide = new DecimalKernel(
                             call,
                             (value, digitCount) -> {
                                 int scale = hasDigitCount ? (int) digitCount.getLow() : 0;
                                 return scale >= 0 && value.roundToScale(scale, mode);
                             },
                             boxed);
+                    int droppedCount = call.arguments().getFirst().type().scale()
+                            - call.type().scale();
+                    boolean dropsFractionOnly = call.type().hasFixedScale()
+                            && !(FunctionLibrary.findConstant(call, 1) instanceof Long scale && scale < 0);
+                    return dropsFractionOnly
+                                    && mode != RoundingMode.HALF_UP
+                                    && droppedCount >= 0
+                                    && droppedCount <= Numerics.MAX_LONG_EXPONENT
+                            ? ArithmeticKernels.createTruncationKernel(droppedCount, mode, wide)
+                            : wide;
                 })
                 .setRewriter(call -> {
                     Object digitCount =

@@ -39,10 +39,7 @@ final class StringFunctions {
     }
 
     private static void defineConcatenation(FunctionLibrary library) {
-        library.defineUnboxedText("||(text,text) text", (row, output) -> {
-            row.getUtf8(0).writeTo(output);
-            row.getUtf8(1).writeTo(output);
-        });
+        library.defineKernel("||(text,text) text", TextKernels::createConcatenation);
         Function<Call, Expression> castOperands = call -> new Call(
                 "||(text,text)",
                 call.arguments().stream()

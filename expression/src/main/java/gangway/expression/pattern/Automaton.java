@@ -26,7 +26,10 @@ final class Automaton {
     static final int NO_MATCH = -1;
 
     private static final int ASCII_SIZE = 128;
-    private static final int STATE_BYTES = 1280;
+    /** A row of {@link #transitions} has an element for each byte, which is {@link #UNKNOWN} outside ASCII. */
+    private static final int ROW_LENGTH = 256;
+
+    private static final int STATE_BYTES = 1792;
     private static final int TRANSITION_BYTES = 64;
 
     /** Set in an element of {@link #transitions} if its state accepts, and in {@link #UNKNOWN}. */
@@ -74,6 +77,8 @@ final class Automaton {
     /** For each distance from the origin of the last complete scan up to its result, whether a match ends there. */
     private byte[] endFlags = {};
 
+    private int currentRow;
+
     Automaton(RegexNode node, Direction direction, AutomatonCache cache) {
         program = new RegexProgram(node, direction, cache);
         isForward = direction == Direction.FORWARD;
@@ -119,31 +124,17 @@ final class Automaton {
         int position = origin;
         State state = resolveChecks(getStartState(), text, position);
         while (!state.isDead) {
-            end = state.isAccepting ? position : end;
+            end = state.isAccepting ? position : NO_MATCH;
             if (isComplete) {
                 endFlags[(position - origin) * step] = (byte) (state.isAccepting ? 1 : 0);
             }
             if (position == limit || (state.isAccepting && !isComplete)) {
                 break;
             }
-            int[] table = transitions;
-            int row = state.index * ASCII_SIZE;
-            for (int lastPosition = limit - step; position != lastPosition; ) {
-                byte character = bytes[position + (step >> 1)];
-                int successor = character < 0 ? UNKNOWN : table[row + character];
-                if (successor == UNKNOWN || (!isComplete && (successor & ACCEPTING_BIT) != 0)) {
-                    break;
-                }
-                position += step;
-                if (successor == row && isForward && !isComplete) {
-                    position = skipLoop(bytes, position, lastPosition, row);
-                }
-                row = successor & ~ACCEPTING_BIT;
-                if (isComplete) {
-                    endFlags[(position - origin) * step] = (byte) (successor & ACCEPTING_BIT);
-                    end = successor == row ? end : position;
-                }
-            }
+            currentRow = state.index * ROW_LENGTH;
+            position = isComplete
+                    ? scanTable(bytes, origin, position, limit - step, step)
+                    : searchTable(bytes, position, limit - step, step);
             int codePoint = text.getCodePointAt(isForward ? position : Utf8Text.findPreviousCodePoint(bytes, position));
             for (int count = Utf8Text.getEncodedLength(codePoint); count > 0; count--) {
                 position += step;
@@ -151,19 +142,56 @@ final class Automaton {
                     endFlags[(position - origin) * step] = 0;
                 }
             }
-            state = takeTransition(statesByIndex.get(row / ASCII_SIZE), codePoint, text, position);
+            state = takeTransition(statesByIndex.get(currentRow / ROW_LENGTH), codePoint, text, position);
         }
-        cache.countSteps(Math.abs(position - origin) + 1);
-        return end;
+        int distance = Math.abs(position - origin);
+        cache.countSteps(distance + 1);
+        if (!isComplete || distance == 0) {
+            return end;
+        }
+        while (distance >= 0 && endFlags[distance] == 0) {
+            distance--;
+        }
+        return distance < 0 ? NO_MATCH : origin + distance * step;
     }
 
-    /** Skips the characters that lead from a state to itself. No load here depends on the previous one, unlike in other steps. */
-    private int skipLoop(byte[] bytes, int start, int lastPosition, int row) {
+    /** Follows the table from {@link #currentRow} up to {@code last}, or up to a transition that is unknown or accepts, and returns that position. */
+    private int searchTable(byte[] bytes, int start, int last, int step) {
         int[] table = transitions;
+        int row = currentRow;
         int position = start;
-        while (position < lastPosition && bytes[position] >= 0 && table[row + bytes[position]] == row) {
-            position++;
+        // A search often stays in its first state, and while it does, no load depends on the previous one.
+        while (position != last && table[row + (bytes[position + (step >> 1)] & 0xFF)] == row) {
+            position += step;
         }
+        while (position != last) {
+            int successor = table[row + (bytes[position + (step >> 1)] & 0xFF)];
+            if ((successor & ACCEPTING_BIT) != 0) {
+                break;
+            }
+            row = successor;
+            position += step;
+        }
+        currentRow = row;
+        return position;
+    }
+
+    /** Like {@link #searchTable}, but records each accepting transition in {@link #endFlags} and continues. */
+    private int scanTable(byte[] bytes, int origin, int start, int last, int step) {
+        int[] table = transitions;
+        byte[] flags = endFlags;
+        int row = currentRow;
+        int position = start;
+        for (int distance = Math.abs(start - origin) + 1; position != last; distance++) {
+            int successor = table[row + (bytes[position + (step >> 1)] & 0xFF)];
+            if (successor == UNKNOWN) {
+                break;
+            }
+            flags[distance] = (byte) (successor & ACCEPTING_BIT);
+            row = successor & ~ACCEPTING_BIT;
+            position += step;
+        }
+        currentRow = row;
         return position;
     }
 
@@ -175,8 +203,8 @@ final class Automaton {
                 state = getSuccessor(state, 0);
             }
             if (state.pendingCheck == null && !state.isDead && isCurrent(source) && isCurrent(state)) {
-                transitions[source.index * ASCII_SIZE + codePoint] =
-                        state.index * ASCII_SIZE + (state.isAccepting ? ACCEPTING_BIT : 0);
+                transitions[source.index * ROW_LENGTH + codePoint] =
+                        state.index * ROW_LENGTH + (state.isAccepting ? ACCEPTING_BIT : 0);
             }
         }
         return resolveChecks(state, text, position);
@@ -276,9 +304,9 @@ final class Automaton {
             State state = new State(
                     closure, statesByIndex.size(), checkIndex < 0 ? null : (Check) program.getInstruction(checkIndex));
             statesByIndex.add(state);
-            int row = state.index * ASCII_SIZE;
-            transitions = Ints.ensureCapacity(transitions, row + ASCII_SIZE, row);
-            Arrays.fill(transitions, row, row + ASCII_SIZE, UNKNOWN);
+            int row = state.index * ROW_LENGTH;
+            transitions = Ints.ensureCapacity(transitions, row + ROW_LENGTH, row);
+            Arrays.fill(transitions, row, row + ROW_LENGTH, UNKNOWN);
             return state;
         });
     }

@@ -2,17 +2,16 @@ package gangway.expression.pattern;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
+import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.columnar.simd.TextLoops;
+import gangway.columnar.simd.ByteMasks;
 import gangway.expression.Checkpoints;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,15 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled {@code LIKE} pattern: the segments between its percent signs. The leftmost match of each middle segment
- * is always the best one, so matching never backtracks to an earlier segment.
+ * is always the best one, so matching never backtracks to an earlier segment. Not thread-safe.
  */
 public final class LikePattern {
     /** Stands for an underscore; this byte does not occur in UTF-8. */
     private static final byte ANY_CHARACTER = (byte) 0xFF;
 
     private static final int NO_MATCH = -1;
-    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final byte[] prefix;
     private final byte[][] middleSegments;
@@ -39,8 +36,11 @@ public final class LikePattern {
     /** In reverse order: the last byte of the suffix is the lowest. */
     private final LiteralWord trailingBytes;
 
-    /** The longest run of bytes without an underscore in the middle segments. Every match contains it. */
-    private final byte[] middleLiteral;
+    /** Searches for the longest run of bytes without an underscore in the middle segments, if there is one. */
+    private final @Nullable LiteralSearch middleSearch;
+
+    /** Whether the pattern is one literal with a percent sign on at least one side. */
+    private final boolean isOneLiteral;
 
     /** Up to eight bytes that a word must have in the bits of {@code mask}. */
     private record LiteralWord(long bits, long mask) {
@@ -59,8 +59,14 @@ public final class LikePattern {
             return new LiteralWord(bits, mask);
         }
 
-        boolean matchesWord(long word) {
-            return (word & mask) == bits;
+        int getLength() {
+            return Long.bitCount(mask) / Byte.SIZE;
+        }
+
+        /** Returns 1 if a text of {@code length} bytes whose end has {@code word} matches, and otherwise 0. */
+        long matchWord(long word, int length) {
+            long difference = (word & mask) ^ bits;
+            return ~(difference | -difference | (length - getLength())) >>> 63;
         }
     }
 
@@ -92,10 +98,14 @@ public final class LikePattern {
         middleSegments = segments.toArray(byte[][]::new);
         leadingBytes = LiteralWord.fromSegment(prefix, false);
         trailingBytes = LiteralWord.fromSegment(suffix == null ? prefix : suffix, true);
-        middleLiteral = findLongestLiteral(middleSegments);
+        byte[] middleLiteral = findLongestLiteral(middleSegments);
+        middleSearch = middleLiteral.length == 0 ? null : new LiteralSearch(middleLiteral);
+        isOneLiteral = suffix != null
+                && Math.max(middleLiteral.length, findLongestLiteral(prefix, suffix).length)
+                        == prefix.length + Bytes.concat(middleSegments).length + suffix.length;
     }
 
-    private static byte[] findLongestLiteral(byte[][] segments) {
+    private static byte[] findLongestLiteral(byte[]... segments) {
         byte[] longest = {};
         for (byte[] segment : segments) {
             for (int start = 0, end = 0; end <= segment.length; end++) {
@@ -139,7 +149,7 @@ public final class LikePattern {
 
     /** Returns whether matching reads more than the ends of most texts, in which case contiguous rows are searched at once. */
     public boolean searchesText() {
-        return (leadingBytes.mask | trailingBytes.mask) == 0 && middleLiteral.length > 0;
+        return (leadingBytes.mask | trailingBytes.mask) == 0 && middleSearch != null;
     }
 
     public boolean matches(String text) {
@@ -147,56 +157,50 @@ public final class LikePattern {
         return matches(bytes, 0, bytes.length);
     }
 
-    /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches. */
+    /** Writes 1 for each of the first {@code rowCount} rows that matches, and 0 for the others. */
     public void markMatches(TextRows rows, int rowCount, long[] results) {
-        for (int rowIndex = findCandidate(rows, 0, rowCount);
-                rowIndex < rowCount;
-                rowIndex = findCandidate(rows, rowIndex + 1, rowCount)) {
-            results[rowIndex] = matches(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
+        if (markCandidates(rows, rowCount, results) && isOneLiteral) {
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (results[rowIndex] != 0) {
+                results[rowIndex] = matches(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
+            }
         }
     }
 
-    /** Returns the first row from {@code startRow} that one cheap test does not reject, or {@code rowCount}. */
-    private int findCandidate(TextRows rows, int startRow, int rowCount) {
-        if (Long.compareUnsigned(trailingBytes.mask, leadingBytes.mask) > 0) {
-            return findTrailingBytes(rows, startRow, rowCount);
+    /** Writes 0 for the rows that one literal rejects and 1 for the others, and returns whether all of that literal was compared. */
+    private boolean markCandidates(TextRows rows, int rowCount, long[] results) {
+        if (suffix != null && trailingBytes.getLength() > leadingBytes.getLength()) {
+            markTrailingBytes(rows, rowCount, results);
+            return suffix.length <= Long.BYTES;
         }
         if (leadingBytes.mask != 0) {
-            return findLeadingBytes(rows, startRow, rowCount);
+            markLeadingBytes(rows, rowCount, results);
+            return prefix.length <= Long.BYTES;
         }
-        if (middleLiteral.length == 0 || rows.codes() != null) {
-            return startRow;
+        if (middleSearch != null && rows.codes() == null) {
+            return middleSearch.markCandidates(rows.bytes(), rows.offsets(), rowCount, results);
         }
-        int[] offsets = rows.offsets();
-        int position = TextLoops.skipToCandidate(rows.bytes(), offsets[startRow], offsets[rowCount], middleLiteral);
-        int rowIndex = startRow;
-        while (rowIndex < rowCount && offsets[rowIndex + 1] <= position) {
-            rowIndex++;
-        }
-        return rowIndex;
+        Arrays.fill(results, 0, rowCount, 1);
+        return false;
     }
 
-    /** The compared bytes exceed a text only if that is too short to match. */
-    private int findLeadingBytes(TextRows rows, int startRow, int rowCount) {
-        byte[] bytes = rows.bytes();
-        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
+    private void markLeadingBytes(TextRows rows, int rowCount, long[] results) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = rows.getStart(rowIndex);
-            if (start > bytes.length - Long.BYTES || leadingBytes.matchesWord((long) WORDS.get(bytes, start))) {
-                return rowIndex;
-            }
+            results[rowIndex] =
+                    leadingBytes.matchWord(ByteWords.readWord(rows.bytes(), start), rows.getEnd(rowIndex) - start);
         }
-        return rowCount;
     }
 
-    private int findTrailingBytes(TextRows rows, int startRow, int rowCount) {
-        byte[] bytes = rows.bytes();
-        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
-            int start = rows.getEnd(rowIndex) - Long.BYTES;
-            if (start < 0 || trailingBytes.matchesWord(Long.reverseBytes((long) WORDS.get(bytes, start)))) {
-                return rowIndex;
-            }
+    private void markTrailingBytes(TextRows rows, int rowCount, long[] results) {
+        int length = trailingBytes.getLength();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int end = rows.getEnd(rowIndex);
+            long word = ByteWords.readBigEndian(rows.bytes(), Math.max(end - length, 0), length);
+            results[rowIndex] = trailingBytes.matchWord(word, end - rows.getStart(rowIndex));
         }
-        return rowCount;
     }
 
     public boolean matches(byte[] bytes, int start, int end) {
@@ -219,29 +223,25 @@ public final class LikePattern {
 
     /** Returns the end of the leftmost match of a non-empty segment. */
     private static int findSegment(byte[] segment, byte[] bytes, int start, int end) {
-        // Eight positions at a time are tested for the segment's first two bytes.
-        boolean hasLiteralPair = segment.length >= 2 && segment[0] != ANY_CHARACTER && segment[1] != ANY_CHARACTER;
-        long firstBytes = (segment[0] & 0xFF) * LOW_BITS;
-        long secondBytes = hasLiteralPair ? (segment[1] & 0xFF) * LOW_BITS : 0;
+        int lastLiteralIndex = -1;
+        while (lastLiteralIndex < Math.min(segment.length, Long.BYTES) - 1
+                && segment[lastLiteralIndex + 1] != ANY_CHARACTER) {
+            lastLiteralIndex++;
+        }
         int stepCount = 0;
-        int position = start;
-        while (position <= end - segment.length) {
-            if (hasLiteralPair && position < bytes.length - Long.BYTES) {
-                long differences = ((long) WORDS.get(bytes, position) ^ firstBytes)
-                        | ((long) WORDS.get(bytes, position + 1) ^ secondBytes);
-                long candidates = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
-                if (candidates == 0) {
-                    position += Long.BYTES;
-                    continue;
+        for (int window = start; window <= end - segment.length; window += ByteMasks.WINDOW_LENGTH) {
+            long candidates = lastLiteralIndex < 0
+                    ? Utf8Text.findLeadBytes(bytes, window, end)
+                    : ByteMasks.findEqual(bytes, window, segment[0])
+                            & ByteMasks.findEqual(bytes, window + lastLiteralIndex, segment[lastLiteralIndex])
+                            & ByteMasks.getPrefixMask(end - window);
+            for (; candidates != 0; candidates &= candidates - 1) {
+                int matchEnd = matchForward(segment, bytes, window + Long.numberOfTrailingZeros(candidates), end);
+                if (matchEnd != NO_MATCH) {
+                    return matchEnd;
                 }
-                position += Long.numberOfTrailingZeros(candidates) >> 3;
+                stepCount = Checkpoints.passIfDue(stepCount + segment.length);
             }
-            int matchEnd = matchForward(segment, bytes, position, end);
-            if (matchEnd != NO_MATCH) {
-                return matchEnd;
-            }
-            stepCount = Checkpoints.passIfDue(stepCount + segment.length);
-            position += Utf8Text.getSequenceLength(bytes[position]);
         }
         return NO_MATCH;
     }

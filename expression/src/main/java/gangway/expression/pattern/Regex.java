@@ -21,6 +21,7 @@ public final class Regex {
     private final boolean ignoresCase;
     private final boolean isAnchored;
     private final List<LikePattern> prefilters;
+    private final Utf8Slice leadingLiteral;
     private final CaptureCompiler.Part root;
     private final Supplier<Automaton> searchAutomaton;
     private final Supplier<Automaton> startAutomaton;
@@ -53,7 +54,10 @@ public final class Regex {
                 && items.indexOf(new RegexNode.Assertion(RegexNode.TextBoundary.START)) == 0;
         prefilters = isAnchored ? List.of() : RequiredLiterals.createPrefilters(pattern);
         root = new CaptureCompiler(automata).compileNode(new RegexNode.Group(pattern, 0));
-        searchAutomaton = automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, pattern)), Direction.FORWARD);
+        Sequence required = RequiredLiterals.removeOptionalEnds(pattern);
+        leadingLiteral = Utf8Slice.of(ignoresCase ? "" : RequiredLiterals.findLeadingLiteral(required));
+        searchAutomaton =
+                automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, required)), Direction.FORWARD);
         startAutomaton = automata.compileLazily(new Sequence(List.of(pattern, RegexNode.ANY_TEXT)), Direction.BACKWARD);
         // A pattern that is too large is refused even if the prefilters reject every text.
         endAutomaton = automata.compileNode(pattern, Direction.FORWARD);
@@ -73,7 +77,11 @@ public final class Regex {
     }
 
     public boolean hasMatch(Utf8Slice searchedText) {
-        return (isAnchored ? endAutomaton : searchAutomaton.get()).matchesFrom(searchedText, searchedText.getStart());
+        if (isAnchored) {
+            return endAutomaton.matchesFrom(searchedText, searchedText.getStart());
+        }
+        int origin = searchedText.findText(leadingLiteral, searchedText.getStart());
+        return origin >= 0 && searchAutomaton.get().matchesFrom(searchedText, origin);
     }
 
     /** Starts a search from the byte offset {@code start}. {@code newText} must not change during it. */

@@ -28,6 +28,30 @@ final class RequiredLiterals {
                         .toList();
     }
 
+    /** Returns a pattern that has a match in the same texts, without the leading and trailing items that can match nothing. */
+    static Sequence removeOptionalEnds(RegexNode pattern) {
+        List<RegexNode> items =
+                new ArrayList<>(pattern instanceof Sequence sequence ? sequence.items() : List.of(pattern));
+        for (List<RegexNode> view : List.of(items, items.reversed())) {
+            while (!view.isEmpty() && view.getLast() instanceof Repetition repetition && repetition.minCount() == 0) {
+                view.removeLast();
+            }
+        }
+        return new Sequence(items);
+    }
+
+    /** Returns the characters with which every match starts. */
+    static String findLeadingLiteral(Sequence pattern) {
+        StringBuilder literal = new StringBuilder();
+        for (RegexNode item : pattern.items()) {
+            if (!(item instanceof CharacterSet set) || set.literal() == CharacterSet.NO_LITERAL) {
+                break;
+            }
+            literal.appendCodePoint(set.literal());
+        }
+        return literal.toString();
+    }
+
     private static List<String> findLiterals(RegexNode node) {
         return switch (node) {
             case CharacterSet set

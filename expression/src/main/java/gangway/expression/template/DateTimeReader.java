@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code to_date} and {@code to_timestamp}: reads the fields of one text by a template. */
 public final class DateTimeReader {
-    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
     private static final Pattern OFFSET = Pattern.compile("([+-]?)(\\d{1,2})(?::(\\d\\d))?");
     private static final Pattern LETTERS = Pattern.compile("[A-Za-z]+");
 
@@ -186,13 +185,15 @@ public final class DateTimeReader {
             case "TZ", "OF", "TZH" -> readZone(keyword);
             case "TZM" -> setValue(Slot.OFFSET_MINUTE, readInteger(keyword, 0));
             case "CC", "Y,YYY" -> throw SqlException.createUnsupported("reading the template field " + keyword);
-            default -> readNumericField(keyword, precedesDigits && !item.isUnpadded() && item.ordinal() == null);
+            default ->
+                readNumericField(
+                        keyword, item.digitCount(), precedesDigits && !item.isUnpadded() && item.ordinal() == null);
         }
     }
 
-    private void readNumericField(String keyword, boolean hasFixedWidth) {
+    private void readNumericField(String keyword, int digitCount, boolean hasFixedWidth) {
         int start = position;
-        int digitCount = DateTimeTemplate.getDigitCount(keyword);
+
         long number = readInteger(keyword, hasFixedWidth ? digitCount : 0);
         int length = position - start;
         switch (keyword) {
@@ -259,14 +260,21 @@ public final class DateTimeReader {
 
     /** Reads exactly {@code width} characters, or as many digits as there are if it is 0. */
     private long readInteger(String keyword, int width) {
-        Matcher matcher = INTEGER.matcher(text)
-                .region(position, width == 0 ? text.length() : Math.min(position + width, text.length()));
-        if (!matcher.lookingAt() || matcher.group().length() < width) {
+        int limit = width == 0 ? text.length() : Math.min(position + width, text.length());
+        boolean hasSign = position < limit && (text.charAt(position) == '+' || text.charAt(position) == '-');
+        int firstDigit = position + (hasSign ? 1 : 0);
+        int end = firstDigit;
+        long magnitude = 0;
+        for (; end < limit && text.charAt(end) >= '0' && text.charAt(end) <= '9'; end++) {
+            magnitude = magnitude * 10 + (text.charAt(end) - '0');
+        }
+        if (end == firstDigit || end - position < width) {
             throw createValueError(keyword);
         }
-        requireRange(matcher.group().length() <= 10);
-        position = matcher.end();
-        return Long.parseLong(matcher.group());
+        requireRange(end - position <= 10);
+        boolean isNegative = text.charAt(position) == '-';
+        position = end;
+        return isNegative ? -magnitude : magnitude;
     }
 
     /** Returns the index of the longest of {@code names} with which the remaining text starts. */
@@ -313,8 +321,7 @@ public final class DateTimeReader {
     }
 
     private static boolean startsWithDigit(DateTimeTemplate.Item item) {
-        return DateTimeTemplate.getDigitCount(item.keyword()) > 0
-                || Character.isDigit(item.token().text().charAt(0));
+        return item.digitCount() > 0 || Character.isDigit(item.token().text().charAt(0));
     }
 
     private static boolean isSeparator(char character) {

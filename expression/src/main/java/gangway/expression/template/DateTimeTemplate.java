@@ -40,7 +40,7 @@ public final class DateTimeTemplate {
         List<Item> items = new ArrayList<>();
         String prefix = "";
         for (TemplateToken token : TemplateToken.splitTemplate(template, KEYWORDS)) {
-            String keyword = token.getKeyword();
+            String keyword = token.keyword();
             boolean isPrefix = keyword.equals("FM") || keyword.equals("TM");
             if (keyword.equals("TH")
                     && !items.isEmpty()

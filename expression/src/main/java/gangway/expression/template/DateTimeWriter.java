@@ -12,70 +12,90 @@ import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldExtraction;
 import gangway.expression.value.Numerics;
 import gangway.expression.value.TimeZones;
+import java.util.function.ToLongFunction;
 
 /** {@code to_char} for timestamps and intervals. */
 public final class DateTimeWriter {
-    private DateTimeWriter() {}
+    private final Part[] parts;
 
-    public static void writeFields(
-            DateTimeTemplate template, CalendarFields fields, String zoneSetting, OutputBuffer output) {
-        for (DateTimeTemplate.Item item : template.items) {
-            String keyword = item.keyword();
-            int digitCount = item.digitCount();
-            if (digitCount == 0) {
-                output.writeUtf8(keyword.isEmpty() ? item.token().text() : formatText(item, fields, zoneSetting));
-                continue;
-            }
-            long number = getNumber(keyword, digitCount, fields);
-            int width = (item.isUnpadded() && !isFraction(keyword)) || keyword.startsWith("SSSS") ? 0 : digitCount;
-            // The sign of an interval's days or fraction counts toward the width.
-            boolean includesSign =
-                    number < 0 && (keyword.startsWith("D") || keyword.equals("MS") || keyword.equals("US"));
-            if (number < 0) {
-                output.writeByte('-');
-            }
-            output.writeDigits(number, Math.max(includesSign ? width - 1 : width, 1));
-            if (item.ordinal() != null) {
-                output.writeUtf8(item.ordinal().getOrdinalSuffix(number));
-            }
+    /** Writes the text of one item of a template. */
+    private interface Part {
+        void writeText(CalendarFields fields, OutputBuffer output);
+    }
+
+    public DateTimeWriter(String template, String zoneSetting) {
+        parts = DateTimeTemplate.parse(template).items.stream()
+                .map(item -> compileItem(item, zoneSetting))
+                .toArray(Part[]::new);
+    }
+
+    public void writeFields(CalendarFields fields, OutputBuffer output) {
+        for (Part part : parts) {
+            part.writeText(fields, output);
         }
     }
 
-    private static boolean isFraction(String keyword) {
-        return keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
+    private static Part compileItem(DateTimeTemplate.Item item, String zoneSetting) {
+        String keyword = item.keyword();
+        if (item.digitCount() == 0) {
+            String literal = keyword.isEmpty() ? item.token().text() : null;
+            return (fields, output) ->
+                    output.writeUtf8(literal != null ? literal : formatText(item, fields, zoneSetting));
+        }
+        ToLongFunction<CalendarFields> accessor = findAccessor(keyword, item.digitCount());
+        boolean isFraction = keyword.equals("MS") || keyword.equals("US");
+        boolean isUnpadded =
+                (item.isUnpadded() && !isFraction && !keyword.startsWith("FF")) || keyword.startsWith("SSSS");
+        int width = isUnpadded ? 1 : item.digitCount();
+        // The sign of an interval's days or fraction counts toward the width.
+        int negativeWidth = isFraction || keyword.startsWith("D") ? Math.max(width - 1, 1) : width;
+        TemplateToken ordinal = item.ordinal();
+        return (fields, output) -> {
+            long number = accessor.applyAsLong(fields);
+            if (number < 0) {
+                output.writeByte('-');
+            }
+            output.writeDigits(number, number < 0 ? negativeWidth : width);
+            if (ordinal != null) {
+                output.writeUtf8(ordinal.getOrdinalSuffix(number));
+            }
+        };
     }
 
-    private static long getNumber(String keyword, int digitCount, CalendarFields fields) {
-        long time = fields.timeMicros();
-        long hour = time / MICROS_PER_HOUR;
+    private static ToLongFunction<CalendarFields> findAccessor(String keyword, int digitCount) {
+        long modulus = Numerics.getPowerOfTen(digitCount);
         return switch (keyword) {
-            case "YYYY" -> getYear(fields);
-            case "YYY", "YY", "Y" -> getYear(fields) % Numerics.getPowerOfTen(digitCount);
-            case "IYYY" -> Math.abs(fields.extractField(DateTimeField.ISOYEAR));
-            case "IYY", "IY", "I" ->
-                Math.abs(fields.extractField(DateTimeField.ISOYEAR)) % Numerics.getPowerOfTen(digitCount);
-            case "CC" -> fields.extractField(DateTimeField.CENTURY);
-            case "Q" -> fields.extractField(DateTimeField.QUARTER);
-            case "MM" -> fields.month();
+            case "YYYY" -> DateTimeWriter::getYear;
+            case "YYY", "YY", "Y" -> fields -> getYear(fields) % modulus;
+            case "IYYY" -> fields -> Math.abs(fields.extractField(DateTimeField.ISOYEAR));
+            case "IYY", "IY", "I" -> fields -> Math.abs(fields.extractField(DateTimeField.ISOYEAR)) % modulus;
+            case "CC" -> fields -> fields.extractField(DateTimeField.CENTURY);
+            case "Q" -> fields -> fields.extractField(DateTimeField.QUARTER);
+            case "MM" -> CalendarFields::month;
             case "DDD" ->
-                fields.timestamp() == null
+                fields -> fields.timestamp() == null
                         ? (fields.year() * 12L + fields.month()) * Interval.DAYS_PER_MONTH + fields.day()
                         : fields.extractField(DateTimeField.DOY);
             case "IDDD" ->
-                (fields.extractField(DateTimeField.WEEK) - 1) * 7L + fields.extractField(DateTimeField.ISODOW);
-            case "DD" -> fields.day();
-            case "D" -> fields.extractField(DateTimeField.DOW) + 1;
-            case "ID" -> fields.extractField(DateTimeField.ISODOW);
-            case "W" -> (fields.day() - 1) / 7 + 1;
-            case "WW" -> (fields.extractField(DateTimeField.DOY) - 1) / 7 + 1;
-            case "IW" -> fields.extractField(DateTimeField.WEEK);
-            case "J" -> fields.extractField(DateTimeField.JULIAN);
-            case "HH24" -> hour;
-            case "HH", "HH12" -> hour % 12 == 0 ? 12 : hour % 12;
-            case "MI" -> time / MICROS_PER_MINUTE % 60;
-            case "SS" -> time / MICROS_PER_SECOND % 60;
-            case "SSSS", "SSSSS" -> time / MICROS_PER_SECOND;
-            default -> time % MICROS_PER_SECOND / Numerics.getPowerOfTen(6 - digitCount);
+                fields ->
+                        (fields.extractField(DateTimeField.WEEK) - 1) * 7L + fields.extractField(DateTimeField.ISODOW);
+            case "DD" -> CalendarFields::day;
+            case "D" -> fields -> fields.extractField(DateTimeField.DOW) + 1L;
+            case "ID" -> fields -> fields.extractField(DateTimeField.ISODOW);
+            case "W" -> fields -> (fields.day() - 1) / 7 + 1L;
+            case "WW" -> fields -> (fields.extractField(DateTimeField.DOY) - 1) / 7 + 1L;
+            case "IW" -> fields -> fields.extractField(DateTimeField.WEEK);
+            case "J" -> fields -> fields.extractField(DateTimeField.JULIAN);
+            case "HH24" -> fields -> fields.timeMicros() / MICROS_PER_HOUR;
+            case "HH", "HH12" ->
+                fields -> {
+                    long hour = fields.timeMicros() / MICROS_PER_HOUR % 12;
+                    return hour == 0 ? 12 : hour;
+                };
+            case "MI" -> fields -> fields.timeMicros() / MICROS_PER_MINUTE % 60;
+            case "SS" -> fields -> fields.timeMicros() / MICROS_PER_SECOND % 60;
+            case "SSSS", "SSSSS" -> fields -> fields.timeMicros() / MICROS_PER_SECOND;
+            default -> fields -> fields.timeMicros() % MICROS_PER_SECOND * modulus / MICROS_PER_SECOND;
         };
     }
 

@@ -33,7 +33,7 @@ public final class NumberReader {
 
     private BigDecimal readTokens() {
         for (TemplateToken token : template.tokens) {
-            switch (token.getKeyword()) {
+            switch (token.keyword()) {
                 case "9", "0", ".", "D" -> readDigit();
                 case ",", "G" -> position += isAtAnyOf(",") ? 1 : 0;
                 case "MI" -> readSignOrSkip("-");

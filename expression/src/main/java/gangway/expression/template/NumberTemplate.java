@@ -37,7 +37,7 @@ public final class NumberTemplate {
     public NumberTemplate(String template) {
         tokens = TemplateToken.splitTemplate(template, KEYWORDS);
         keywords = tokens.stream()
-                .map(token -> token.getKeyword().equals("D") ? "." : token.getKeyword())
+                .map(token -> token.keyword().equals("D") ? "." : token.keyword())
                 .toList();
         keywordSet = Set.copyOf(keywords);
         hasPoint = hasKeyword(".");

@@ -1,6 +1,5 @@
 package gangway.expression.template;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import gangway.columnar.TypeKind;
 import gangway.expression.value.Floats;
@@ -24,7 +23,7 @@ public final class NumberWriter {
     /** One character for each digit and the point of the template. It is shorter if trailing digits are omitted. */
     private final String cells;
 
-    private final StringBuilder output = new StringBuilder();
+    private final StringBuilder output = new StringBuilder(32);
     private int cellIndex;
     private boolean hasLeadingSign;
     private boolean hasDigit;
@@ -77,31 +76,31 @@ public final class NumberWriter {
 
     private String layOutCells() {
         String digits = value.abs().toPlainString();
-        String integer = value.abs().toBigInteger().toString();
-        String fraction = digits.substring(digits.length() - value.scale());
-        String point = template.hasPoint ? "." : "";
-        if (integer.length() > template.integerDigitCount) {
-            return "#".repeat(template.integerDigitCount) + point + "#".repeat(template.fractionDigitCount);
+        int fractionStart = digits.length() - value.scale();
+        int integerEnd = value.scale() > 0 ? fractionStart - 1 : fractionStart;
+        if (integerEnd > template.integerDigitCount) {
+            return "#".repeat(template.integerDigitCount)
+                    + (template.hasPoint ? "." : "")
+                    + "#".repeat(template.fractionDigitCount);
         }
-        if (blank.isEmpty()) {
-            fraction = fraction.substring(
-                    0,
-                    Math.clamp(
-                            template.requiredFractionDigitCount,
-                            CharMatcher.is('0').trimTrailingFrom(fraction).length(),
-                            fraction.length()));
+        int end = digits.length();
+        int minEnd = blank.isEmpty() ? fractionStart + Math.max(template.requiredFractionDigitCount, 0) : end;
+        while (end > minEnd && digits.charAt(end - 1) == '0') {
+            end--;
         }
-        boolean omitsZero = integer.equals("0") && !fraction.isEmpty();
-        String zeroPadded =
-                Strings.padStart(omitsZero ? "" : integer, template.integerDigitCount - template.firstZeroIndex, '0');
-        return Strings.padStart(zeroPadded, template.integerDigitCount, ' ')
-                + (value.scale() > 0 ? point : "")
-                + fraction;
+        int start = digits.charAt(0) == '0' && end > fractionStart ? 1 : 0;
+        int paddingCount = template.integerDigitCount - (integerEnd - start);
+        int blankCount = Math.min(paddingCount, template.firstZeroIndex);
+        return new StringBuilder(paddingCount + end)
+                .repeat(' ', blankCount)
+                .repeat('0', paddingCount - blankCount)
+                .append(digits, start, end)
+                .toString();
     }
 
     private String writeTokens() {
         for (TemplateToken token : template.tokens) {
-            switch (token.getKeyword()) {
+            switch (token.keyword()) {
                 case "9", "0", ".", "D" -> writeCell();
                 case ",", "G" -> output.append(hasDigit ? "," : blank);
                 case "L" -> output.append(' ');
@@ -129,7 +128,9 @@ public final class NumberWriter {
                 output.append(getLeadingSign());
                 hasLeadingSign = true;
             }
-            output.append(cell == ' ' ? blank : String.valueOf(cell));
+            if (cell != ' ' || !blank.isEmpty()) {
+                output.append(cell);
+            }
             hasDigit |= cell != ' ' && cell != '.';
         }
         cellIndex++;

@@ -8,14 +8,19 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A keyword or one literal character of a template. */
-record TemplateToken(String text, Kind kind) {
+/** A keyword or one literal character of a template. {@code keyword} is in upper case, and empty for a literal. */
+record TemplateToken(String text, Kind kind, String keyword) {
     private static final int MAX_TEMPLATE_LENGTH = 10_000;
 
     enum Kind {
         KEYWORD,
         LITERAL,
         QUOTED_LITERAL
+    }
+
+    TemplateToken(String text, Kind kind) {
+        // Interning lets the switches that run for each row compare references.
+        this(text, kind, kind == Kind.KEYWORD ? Ascii.toUpperCase(text).intern() : "");
     }
 
     /** Splits {@code template} at the matches of {@code keywords} that are outside double quotes. */
@@ -48,17 +53,12 @@ record TemplateToken(String text, Kind kind) {
         return tokens;
     }
 
-    /** Returns the upper-case keyword, or the empty string for a literal. */
-    String getKeyword() {
-        return kind == Kind.KEYWORD ? Ascii.toUpperCase(text) : "";
-    }
-
     /** Gives a capitalized {@code word} the letter case in which this keyword is written. */
     String applyCase(String word) {
         if (Ascii.isLowerCase(text.charAt(0))) {
             return Ascii.toLowerCase(word);
         }
-        return text.equals(getKeyword()) ? Ascii.toUpperCase(word) : word;
+        return text.equals(keyword()) ? Ascii.toUpperCase(word) : word;
     }
 
     /** Returns the English ordinal suffix of {@code number}, in this keyword's letter case. */

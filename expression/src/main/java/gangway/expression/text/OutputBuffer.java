@@ -2,6 +2,7 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.ByteWords;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -65,6 +66,19 @@ public final class OutputBuffer {
             Utf8Text.encodeCodePoint(codePoint, bytes, length);
             length += Utf8Text.getEncodedLength(codePoint);
         }
+    }
+
+    /** Writes two lower-case hexadecimal digits for each byte of {@code source}. */
+    public void writeHex(byte[] source) {
+        reserveBytes(2 * source.length + Long.BYTES);
+        for (int offset = 0; offset < source.length; offset += Integer.BYTES) {
+            long pairs = Long.expand(
+                    ByteWords.readWord(source, offset & -Long.BYTES) >>> (offset * Byte.SIZE), 0x00FF_00FF_00FF_00FFL);
+            long digits = ((pairs >>> 4) | (pairs << Byte.SIZE)) & (0xF * ByteWords.LANE_ONES);
+            long letters = ((digits + 6 * ByteWords.LANE_ONES) >>> 4) & ByteWords.LANE_ONES;
+            WORDS.set(bytes, length + 2 * offset, digits + ASCII_ZEROS + letters * ('a' - '9' - 1));
+        }
+        length += 2 * source.length;
     }
 
     public void writeShort(int value) {

@@ -125,7 +125,8 @@ public final class Utf8Text {
         return findLeadBytes(bytes, offset, end) & ByteMasks.findLess(bytes, offset, (byte) 0);
     }
 
-    private static long findLeadBytes(byte[] bytes, int offset, int end) {
+    /** Returns the window of {@link ByteMasks} with the first byte of each code point. */
+    public static long findLeadBytes(byte[] bytes, int offset, int end) {
         return ~ByteMasks.findLess(bytes, offset, LEAST_LEAD_BYTE) & ByteMasks.getPrefixMask(end - offset);
     }
 }

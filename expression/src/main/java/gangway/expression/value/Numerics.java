@@ -72,10 +72,14 @@ public final class Numerics {
 
     /** Returns the scale of a quotient from the {@link #getLeadingRank} of each operand. */
     public static int getQuotientScale(int dividendRank, int divisorRank, int minScale) {
-        // The quotient's weight is one less than the difference of the weights unless the dividend's leading group is
-        // greater.
-        int weight = (dividendRank - divisorRank - 1) >> GROUP_BIT_COUNT;
-        return Math.min(Math.max(MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, minScale), MAX_RESULT_SCALE);
+        return (int) Math.min(Math.max(getSignificantScale(dividendRank, divisorRank), minScale), MAX_RESULT_SCALE);
+    }
+
+    /** Like {@link #getQuotientScale} without its bounds, so the result may be negative. */
+    public static long getSignificantScale(long dividendRank, long divisorRank) {
+        // The weight is one less than the difference of the weights unless the dividend's leading group is greater.
+        long weight = (dividendRank - divisorRank - 1) >> GROUP_BIT_COUNT;
+        return MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP;
     }
 
     /** Returns the weight of a value, followed by the bits of its leading base-10000 digit. {@code magnitude} is unscaled and not negative. */

@@ -71,7 +71,26 @@ class PatternTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%ab%", "%a_bé%ba%", "%abbab%", "%_%", "ab%", "%ba", "a%béa", "abé", "%b%a", ""})
+    @ValueSource(
+            strings = {
+                "%ab%",
+                "%a_bé%ba%",
+                "%abbab%",
+                "%_%",
+                "ab%",
+                "%ba",
+                "a%béa",
+                "abé",
+                "%b%a",
+                "",
+                "%é%",
+                "%aébé%",
+                "%aéébéé%",
+                "éééé%",
+                "%aéééé",
+                "%_b%",
+                "%%a%%"
+            })
     void matchesABatchLikeEachOfItsRows(String text) {
         Random random = new Random(1);
         LikePattern pattern = new LikePattern(text);

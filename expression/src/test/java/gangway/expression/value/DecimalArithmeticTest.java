@@ -19,12 +19,15 @@ import gangway.expression.kernel.ArithmeticOperator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares 128-bit arithmetic with {@code BigDecimal}, on random operands near powers of two, powers of ten and ties. */
@@ -96,6 +99,56 @@ class DecimalArithmeticTest {
                     .as("%s", row)
                     .containsExactly(expected, Numerics.applyModifiers(expected, rounded.type()));
         }
+    }
+
+    /** Short operands make many results exact ties or whole numbers, and the large ones exceed the digits of a double. */
+    @ParameterizedTest
+    @CsvSource({"round, HALF_UP", "trunc, DOWN", "floor, FLOOR", "ceil, CEILING"})
+    void roundsChainsOfProductsAndQuotientsExactly(String function, RoundingMode mode) {
+        for (int index = 0; index < CASE_COUNT / 200; index++) {
+            int[] scales = random.ints(random.nextInt(1, 7), 0, 7).toArray();
+            List<DataType> types = Arrays.stream(scales)
+                    .mapToObj(scale ->
+                            random.nextInt(5) == 0 ? DataType.NUMERIC : DataType.ofNumeric(DataType.UNSPECIFIED, scale))
+                    .toList();
+            int maxBitCount = random.nextInt(4) == 0 ? 70 : 20;
+            List<List<BigDecimal>> rows = Stream.generate(() -> Arrays.stream(scales)
+                            .mapToObj(scale -> drawFactor(scale, maxBitCount))
+                            .toList())
+                    .limit(100)
+                    .toList();
+            BigDecimal[] products = rows.stream().map(List::getFirst).toArray(BigDecimal[]::new);
+            Expression product = new ColumnReference(0, types.getFirst());
+            for (int column = 1; column < scales.length; column++) {
+                ArithmeticOperator operator =
+                        random.nextInt(3) == 0 ? ArithmeticOperator.DIVIDE : ArithmeticOperator.MULTIPLY;
+                product = FunctionRegistry.resolveOperator(
+                        operator.getSymbol(), product, new ColumnReference(column, types.get(column)));
+                for (int rowIndex = 0; rowIndex < products.length; rowIndex++) {
+                    products[rowIndex] = operator.applyToNumerics(
+                            products[rowIndex], rows.get(rowIndex).get(column));
+                }
+            }
+            long scale = mode == RoundingMode.HALF_UP || mode == RoundingMode.DOWN ? random.nextInt(-1, 9) : 0;
+            Expression rounded = FunctionRegistry.resolveFunction(
+                    function, scale == 0 ? List.of(product) : List.of(product, new Constant(scale, DataType.INTEGER)));
+
+            Batch results = Evaluator.compileAll(List.of(product, rounded), () -> SessionValues.DEFAULT)
+                    .evaluateAll(Batch.fromRows(types, rows));
+
+            assertThat(results.toRows(List.of(product.type(), rounded.type())))
+                    .as("%s of %s", rounded, rows)
+                    .isEqualTo(Arrays.stream(products)
+                            .map(value -> List.of(value, Numerics.roundToScale(value, scale, mode)))
+                            .toList());
+        }
+    }
+
+    private BigDecimal drawFactor(int scale, int maxBitCount) {
+        BigInteger magnitude = random.nextBoolean()
+                ? new BigInteger(random.nextInt(maxBitCount), random).add(BigInteger.ONE)
+                : BigInteger.TEN.pow(random.nextInt(scale + 1)).multiply(BigInteger.valueOf(random.nextInt(1, 9)));
+        return new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), scale);
     }
 
     private void assertAgreement(BiPredicate<Decimal, Decimal> operation, BinaryOperator<BigDecimal> reference) {
