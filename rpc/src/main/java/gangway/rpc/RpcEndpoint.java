@@ -107,6 +107,11 @@ public final class RpcEndpoint implements AutoCloseable {
         return transport.getLocalAddress();
     }
 
+    /** See {@link Transport#setClusterId}. */
+    public void setClusterId(long clusterId) {
+        transport.setClusterId(clusterId);
+    }
+
     /** Handles the one-way messages of a record type, or of every case of a sealed interface. */
     public <T> void onMessage(Class<T> type, BiConsumer<NodeAddress, T> handler) {
         addRoutes(messageRoutes, type, (sender, _, message) -> handler.accept(sender, type.cast(message)));
@@ -160,9 +165,9 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.ensureConnection(peer);
     }
 
-    /** See {@link Transport#isSilent}. */
-    public boolean isSilent(NodeAddress peer, Duration duration) {
-        return transport.isSilent(peer, duration);
+    /** See {@link Transport#isSilentSince}. */
+    public boolean isSilentSince(NodeAddress peer, long startNanos) {
+        return transport.isSilentSince(peer, startNanos);
     }
 
     /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */

@@ -168,8 +168,9 @@ final class Connection implements FrameDecoder.Sink {
 
     @Override
     public void onPayload(ByteBuffer payload) throws IOException {
-        if (peerHandshake != null) {
-            transport.deliverFrame(requireNonNull(peer), payload);
+        Handshake knownHandshake = peerHandshake;
+        if (knownHandshake != null) {
+            transport.deliverFrame(requireNonNull(peer), knownHandshake.clusterId(), payload);
             return;
         }
         Handshake handshake = Handshake.decode(payload);

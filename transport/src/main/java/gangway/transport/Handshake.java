@@ -9,16 +9,17 @@ import java.nio.ByteBuffer;
  * The first frame in each direction.
  *
  * <pre>
- * int32 "GWAY" | int32 protocol version | int64 boot id | int32 port | UTF-8 host
+ * int32 "GWAY" | int32 protocol version | int64 boot id | int64 cluster id | int32 port | UTF-8 host
  * </pre>
  *
  * @param bootId a random number that distinguishes successive processes at one address
+ * @param clusterId 0 for a node that accepts the peers of any cluster
  */
-record Handshake(NodeAddress address, long bootId) {
+record Handshake(NodeAddress address, long bootId, long clusterId) {
     static final int MAX_BYTES = 1024;
     static final int MAGIC = 0x47574159;
     static final int PROTOCOL_VERSION = 4;
-    private static final int FIXED_BYTES = 20;
+    private static final int FIXED_BYTES = 28;
 
     static Handshake decode(ByteBuffer payload) throws ProtocolException {
         if (payload.remaining() < FIXED_BYTES || payload.getInt() != MAGIC) {
@@ -30,8 +31,9 @@ record Handshake(NodeAddress address, long bootId) {
                     .formatted(version, PROTOCOL_VERSION));
         }
         long bootId = payload.getLong();
+        long clusterId = payload.getLong();
         int port = payload.getInt();
-        return new Handshake(new NodeAddress(UTF_8.decode(payload).toString(), port), bootId);
+        return new Handshake(new NodeAddress(UTF_8.decode(payload).toString(), port), bootId, clusterId);
     }
 
     Frame toFrame() {
@@ -40,6 +42,7 @@ record Handshake(NodeAddress address, long bootId) {
                 .putInt(MAGIC)
                 .putInt(PROTOCOL_VERSION)
                 .putLong(bootId)
+                .putLong(clusterId)
                 .putInt(address.port())
                 .put(host)
                 .array());

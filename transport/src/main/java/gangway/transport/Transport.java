@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
@@ -40,7 +41,7 @@ public final class Transport implements AutoCloseable {
     private final FrameListener listener;
     private final ServerSocketChannel serverChannel;
     private final NodeAddress localAddress;
-    private final Frame handshake;
+    private volatile Handshake handshake;
     private final Thread acceptThread =
             Thread.ofPlatform().name("accept").daemon().unstarted(this::acceptConnections);
     private final List<EventLoop> loops = new ArrayList<>();
@@ -69,7 +70,7 @@ public final class Transport implements AutoCloseable {
         }
         localAddress =
                 new NodeAddress(config.advertisedHost(), serverChannel.socket().getLocalPort());
-        handshake = new Handshake(localAddress, ThreadLocalRandom.current().nextLong()).toFrame();
+        handshake = new Handshake(localAddress, ThreadLocalRandom.current().nextLong(), 0);
         Duration tickInterval = config.livenessTimeout().dividedBy(Connection.CLOSE_AFTER_TICKS);
         for (int index = 0; index < config.ioThreadCount(); index++) {
             loops.add(new EventLoop("io-" + index, tickInterval));
@@ -82,6 +83,11 @@ public final class Transport implements AutoCloseable {
 
     public NodeAddress getLocalAddress() {
         return localAddress;
+    }
+
+    /** From now on, refuses the frames of another cluster's nodes, which may know this address as one of their own. */
+    public void setClusterId(long clusterId) {
+        handshake = new Handshake(localAddress, handshake.bootId(), clusterId);
     }
 
     public void ensureConnection(NodeAddress peer) {
@@ -117,11 +123,10 @@ public final class Transport implements AutoCloseable {
         return connection != null && connection.isInTlsHandshake();
     }
 
-    /** Returns whether no byte has arrived from {@code peer} for {@code duration}, outside a TLS handshake. */
-    public boolean isSilent(NodeAddress peer, Duration duration) {
+    /** Returns whether no byte has arrived from {@code peer} since {@code startNanos}, outside a TLS handshake. */
+    public boolean isSilentSince(NodeAddress peer, long startNanos) {
         AtomicLong readNanos = readNanosByPeer.get(peer);
-        return !isInTlsHandshake(peer)
-                && (readNanos == null || System.nanoTime() - readNanos.get() >= duration.toNanos());
+        return !isInTlsHandshake(peer) && (readNanos == null || readNanos.get() - startNanos < 0);
     }
 
     AtomicLong getReadNanos(NodeAddress peer) {
@@ -170,7 +175,7 @@ public final class Transport implements AutoCloseable {
 
     private Connection createConnection(@Nullable NodeAddress peer) {
         EventLoop loop = loops.get(Math.floorMod(createdConnectionCount.getAndIncrement(), loops.size()));
-        return new Connection(this, loop, handshake, peer);
+        return new Connection(this, loop, handshake.toFrame(), peer);
     }
 
     private void acceptConnections() {
@@ -196,7 +201,12 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    void deliverFrame(NodeAddress sender, ByteBuffer payload) {
+    void deliverFrame(NodeAddress sender, long senderClusterId, ByteBuffer payload) throws ProtocolException {
+        long clusterId = handshake.clusterId();
+        if (senderClusterId != clusterId && senderClusterId != 0 && clusterId != 0) {
+            throw new ProtocolException("the peer belongs to cluster %s, but this node belongs to cluster %s"
+                    .formatted(senderClusterId, clusterId));
+        }
         listener.onFrame(sender, payload);
     }
 

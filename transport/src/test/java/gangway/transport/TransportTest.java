@@ -119,11 +119,28 @@ final class TransportTest {
     }
 
     @Test
+    void refusesFramesOfAnotherCluster() throws Exception {
+        try (Node receiver = new Node(0, LONG_TIMEOUT);
+                Node member = new Node(0, LONG_TIMEOUT);
+                Node nonMember = new Node(0, LONG_TIMEOUT)) {
+            receiver.transport.setClusterId(1);
+            member.transport.setClusterId(1);
+            nonMember.transport.setClusterId(2);
+
+            nonMember.transport.sendFrame(receiver.address, Frame.copyOf(new byte[] {9}));
+            assertThat(nonMember.lostPeers.take()).isEqualTo(receiver.address);
+            member.transport.sendFrame(receiver.address, SMALL_FRAME);
+
+            assertThat(receiver.payloads.take().get()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
     void replacesHalfOpenConnectionWhenPeerRestarts() throws Exception {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 Node restartedPeer = new Node(0, LONG_TIMEOUT);
                 SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
-            oldSocket.write(new Handshake(restartedPeer.address, 1)
+            oldSocket.write(new Handshake(restartedPeer.address, 1, 0)
                     .toFrame()
                     .listParts()
                     .getFirst());

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +28,8 @@ class ConnectionFailureTest {
     private static final String EXPECTED_ROW = "1600000|400000";
 
     private static final List<FaultyProxy> PROXIES = new ArrayList<>();
+    private static final AtomicReference<String> DISCARDED_TEXT = new AtomicReference<>();
+
     private static ExecutionCluster cluster;
 
     @BeforeAll
@@ -34,7 +38,7 @@ class ConnectionFailureTest {
         TestCluster nodes = cluster.nodes();
         for (int index = 0; index < 4; index++) {
             nodes.killNode("worker-" + index);
-            PROXIES.add(new FaultyProxy(nodes.getNode("worker-" + index).port()));
+            PROXIES.add(new FaultyProxy(nodes.getNode("worker-" + index).port(), DISCARDED_TEXT));
         }
         cluster.waitForRows("SELECT count(*) FROM gangway.nodes WHERE state = 'dead'", "4");
         ProcessBuilder command = GangwayCommand.prepareGangway("cluster", "start", "--directory", nodes.getDirectory());
@@ -84,5 +88,17 @@ class ConnectionFailureTest {
             proxy.setDiscardsTraffic(false);
             proxy.closeConnections();
         }
+    }
+
+    @Test
+    void retriesBeforeTheKeepAliveTimeoutWhenTheLastMessageOfAStreamIsLost() throws Exception {
+        DISCARDED_TEXT.set("LAST MESSAGE");
+        String sql = "SELECT max(upper('last message' || left(md5(note), 0))), count(*) FROM shipments";
+
+        assertThat(cluster.startQuery(0, "lost_message", sql).get()).containsExactly("LAST MESSAGE|400000");
+
+        assertThat(Path.of(cluster.nodes().getNode("coordinator-0").logFile()))
+                .content()
+                .containsPattern("team=lost_message .*a message from the worker at .* was lost");
     }
 }

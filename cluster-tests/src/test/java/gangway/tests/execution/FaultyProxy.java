@@ -1,21 +1,29 @@
 package gangway.tests.execution;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Forwards connections from a port of {@link #HOST} to the same port of 127.0.0.1, and can close or mute them. */
 final class FaultyProxy implements AutoCloseable {
     static final String HOST = "127.0.0.2";
 
+    private static final int HANDSHAKE_BYTES = 36 + HOST.length();
+
     private final ServerSocket listener;
     private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<String> discardedText;
     private volatile boolean discardsTraffic;
 
-    FaultyProxy(int port) throws IOException {
+    /** The first message between two workers that contains {@code discardedText} is lost, which resets it to null. */
+    FaultyProxy(int port, AtomicReference<String> discardedText) throws IOException {
+        this.discardedText = discardedText;
         listener = new ServerSocket(port, 0, InetAddress.ofLiteral(HOST));
         Thread.startVirtualThread(this::acceptConnections);
     }
@@ -51,21 +59,29 @@ final class FaultyProxy implements AutoCloseable {
         acceptedSockets.add(client);
         try (client;
                 Socket server = new Socket(InetAddress.ofLiteral("127.0.0.1"), listener.getLocalPort())) {
-            Thread.startVirtualThread(() -> forwardBytes(server, client));
-            forwardBytes(client, server);
+            // A worker's handshake names HOST as its address.
+            byte[] handshake = client.getInputStream().readNBytes(HANDSHAKE_BYTES);
+            boolean isBetweenWorkers = new String(handshake, ISO_8859_1).endsWith(HOST);
+            server.getOutputStream().write(handshake);
+            Thread.startVirtualThread(() -> forwardBytes(server, client, isBetweenWorkers));
+            forwardBytes(client, server, isBetweenWorkers);
         } catch (IOException _) {
             // The node is down, which the client sees as a closed connection.
         }
         acceptedSockets.remove(client);
     }
 
-    private void forwardBytes(Socket source, Socket target) {
+    private void forwardBytes(Socket source, Socket target, boolean isBetweenWorkers) {
         byte[] buffer = new byte[65_536];
         try (source;
                 target) {
             target.setTcpNoDelay(true);
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-                if (!discardsTraffic) {
+                String text = isBetweenWorkers ? discardedText.get() : null;
+                boolean isLost = text != null
+                        && new String(buffer, 0, length, ISO_8859_1).contains(text)
+                        && discardedText.compareAndSet(text, null);
+                if (!discardsTraffic && !isLost) {
                     target.getOutputStream().write(buffer, 0, length);
                 }
             }

@@ -225,9 +225,15 @@ public final class CoordinatorController {
                     effects.add(new CoordinatorEffect.HealthUpdated(reply.health()));
                 }
             }
+            case CoordinatorMessage.HealthChange change ->
+                effects.add(new CoordinatorEffect.HealthUpdated(change.health()));
             case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
         }
         return drainEffects();
+    }
+
+    public long getClusterId() {
+        return channel.getClusterId();
     }
 
     public List<CoordinatorEffect> onTick(long nowMillis) {

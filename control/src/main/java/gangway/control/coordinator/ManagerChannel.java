@@ -181,4 +181,8 @@ final class ManagerChannel {
         sendToLeader(
                 new CommandBatch(coordinatorId, identity.bootId(), firstCommandNumber, commands, receivedEventNumber));
     }
+
+    long getClusterId() {
+        return clusterId;
+    }
 }

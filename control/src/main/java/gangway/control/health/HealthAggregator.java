@@ -1,12 +1,10 @@
 package gangway.control.health;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.Worker;
@@ -31,92 +29,93 @@ public final class HealthAggregator {
     /** For how long evidence counts after its latest report. */
     static final long RETENTION_MILLIS = 3_000;
 
-    /** A single broken link may be congestion, so it counts only when it has lasted this long. */
+    /** A single broken link may be congestion, so it suffices only when it has lasted this long. Two suffice after half of it. */
     static final long PERSISTENCE_MILLIS = 4_000;
 
-    private static final int MIN_EVIDENCE_WEIGHT = 2;
+    /** Packet loss silences a few links of many workers for a second or two. An outage silences many links of one. */
+    private static final int MAX_REQUIRED_LINK_COUNT = 12;
+
+    private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
     private static final int WORKERS_PER_AVOIDED_WORKER = 8;
 
-    private enum Symptom {
-        UNREACHABLE,
-        SLOW,
-        STOPPING
-    }
-
     /** {@code reporter} is a worker index, or a negative number that stands for one coordinator. */
-    private record Evidence(Symptom symptom, int reporter, int workerIndex) {}
+    private record BrokenLink(int reporter, int workerIndex, long durationMillis) {}
 
-    private record Period(long firstMillis, long lastMillis) {}
+    /** A node's latest report, and since when its reports have named each unreachable worker. */
+    private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
 
-    private final Map<Evidence, Period> periodsByEvidence = new HashMap<>();
+    private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
 
-    /** Reports about a worker that has just returned are based on probes from before. */
-    private final Map<Integer, Long> deadAtMillisByWorker = new HashMap<>();
+    static int getMaxAvoidedCount(int workerCount) {
+        return Math.max(1, workerCount / WORKERS_PER_AVOIDED_WORKER);
+    }
 
+    /** Replaces the sender's previous report. */
     public void addReport(String sender, HealthReport report, List<Worker> workers, long nowMillis) {
         int reporter = report.workerIndex() != HealthReport.COORDINATOR
                 ? report.workerIndex()
                 : reportersByAddress.computeIfAbsent(sender, _ -> -1 - reportersByAddress.size());
-        report.selectUnreachableWorkers(workers)
-                .forEach(workerIndex ->
-                        addEvidence(new Evidence(Symptom.UNREACHABLE, reporter, workerIndex), nowMillis));
-        report.slowWorkers()
-                .forEach(workerIndex -> addEvidence(new Evidence(Symptom.SLOW, reporter, workerIndex), nowMillis));
-        if (report.isStopping()) {
-            addEvidence(new Evidence(Symptom.STOPPING, reporter, reporter), nowMillis);
-        }
+        Evidence previous = evidenceByReporter.get(reporter);
+        Map<Integer, Long> brokenSinceMillis = Maps.toMap(
+                report.selectUnreachableWorkers(workers),
+                index -> previous == null
+                        ? nowMillis
+                        : previous.brokenSinceMillis().getOrDefault(index, nowMillis));
+        evidenceByReporter.put(reporter, new Evidence(report, brokenSinceMillis, nowMillis));
     }
 
     public ClusterHealth computeHealth(List<Worker> workers, long nowMillis) {
-        workers.stream()
-                .filter(worker -> !worker.isAlive())
-                .forEach(worker -> deadAtMillisByWorker.put(worker.index(), nowMillis));
-        deadAtMillisByWorker.values().removeIf(deadAtMillis -> nowMillis - deadAtMillis > RETENTION_MILLIS);
-        IntPredicate isDead = index -> index >= workers.size() || deadAtMillisByWorker.containsKey(index);
-        periodsByEvidence.values().removeIf(period -> nowMillis - period.lastMillis() > RETENTION_MILLIS);
-        periodsByEvidence
-                .keySet()
-                .removeIf(evidence -> evidence.symptom() == Symptom.STOPPING
-                        ? evidence.workerIndex() >= workers.size()
-                                || !workers.get(evidence.workerIndex()).isAlive()
-                        : isDead.test(evidence.reporter()) || isDead.test(evidence.workerIndex()));
-        if (periodsByEvidence.isEmpty()) {
+        IntPredicate isAlive =
+                index -> index < workers.size() && workers.get(index).isAlive();
+        evidenceByReporter.keySet().removeIf(reporter -> reporter >= 0 && !isAlive.test(reporter));
+        evidenceByReporter.values().removeIf(evidence -> nowMillis - evidence.receivedAtMillis() > RETENTION_MILLIS);
+        if (evidenceByReporter.isEmpty()) {
             return ClusterHealth.HEALTHY;
         }
-        int maxCount = Math.max(1, workers.size() / WORKERS_PER_AVOIDED_WORKER);
-        Set<Integer> unreachableWorkers = coverBrokenLinks(workers, maxCount);
-        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, workers);
-        Multiset<Integer> slowReports =
-                HashMultiset.create(Lists.transform(listEvidence(Symptom.SLOW), Evidence::workerIndex));
+        int maxCount = getMaxAvoidedCount(workers.size());
+        Set<Integer> unreachableWorkers = coverBrokenLinks(listBrokenLinks(isAlive), workers, maxCount);
+        Multiset<Integer> slowReports = HashMultiset.create();
+        evidenceByReporter
+                .values()
+                .forEach(evidence -> slowReports.addAll(evidence.report().slowWorkers()));
         Set<Integer> slowWorkers = Set.copyOf(Sets.filter(
-                slowReports.elementSet(), workerIndex -> slowReports.count(workerIndex) >= MIN_EVIDENCE_WEIGHT));
+                slowReports.elementSet(),
+                index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
+        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, workers);
         return new ClusterHealth(
                 wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
-                Set.copyOf(Lists.transform(listEvidence(Symptom.STOPPING), Evidence::workerIndex)),
+                Set.copyOf(Maps.filterValues(
+                                evidenceByReporter,
+                                evidence -> evidence.report().isStopping())
+                        .keySet()),
                 slowWorkers.size() <= maxCount ? slowWorkers : Set.of());
     }
 
-    private void addEvidence(Evidence evidence, long nowMillis) {
-        periodsByEvidence.merge(
-                evidence,
-                new Period(nowMillis, nowMillis),
-                (earlier, _) -> new Period(earlier.firstMillis(), nowMillis));
+    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive) {
+        Set<BrokenLink> links = new HashSet<>();
+        evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
+                .forEach((workerIndex, sinceMillis) -> {
+                    if (isAlive.test(workerIndex)) {
+                        links.add(new BrokenLink(reporter, workerIndex, evidence.receivedAtMillis() - sinceMillis));
+                    }
+                }));
+        return links;
     }
 
     /** Returns no worker if it would need more than {@code maxCount}. A coordinator in the cover is not returned. */
-    private Set<Integer> coverBrokenLinks(List<Worker> workers, int maxCount) {
-        Set<Evidence> links = new HashSet<>(listEvidence(Symptom.UNREACHABLE));
-        ListMultimap<Integer, Evidence> linksByNode = ArrayListMultimap.create();
+    private static Set<Integer> coverBrokenLinks(Set<BrokenLink> links, List<Worker> workers, int maxCount) {
+        int requiredWeight = Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
+        ListMultimap<Integer, BrokenLink> linksByNode = ArrayListMultimap.create();
         Multiset<Integer> weights = HashMultiset.create();
         Multiset<Integer> targets = HashMultiset.create();
-        for (Evidence link : links) {
+        for (BrokenLink link : links) {
             targets.add(link.workerIndex());
             for (int end : List.of(link.reporter(), link.workerIndex())) {
                 linksByNode.put(end, link);
-                weights.add(end, getWeight(link, end));
+                weights.add(end, getWeight(link, end, requiredWeight));
             }
         }
         // Ties go to the same host each time, so that a cut between two hosts blames only one.
@@ -128,13 +127,13 @@ public final class HealthAggregator {
         Set<Integer> cover = new TreeSet<>();
         while (!weights.isEmpty() && cover.size() <= maxCount) {
             int node = Collections.max(weights.elementSet(), order);
-            if (weights.count(node) < MIN_EVIDENCE_WEIGHT) {
+            if (weights.count(node) < requiredWeight) {
                 break;
             }
-            for (Evidence link : linksByNode.get(node)) {
+            for (BrokenLink link : linksByNode.get(node)) {
                 if (links.remove(link)) {
                     List.of(link.reporter(), link.workerIndex())
-                            .forEach(end -> weights.remove(end, getWeight(link, end)));
+                            .forEach(end -> weights.remove(end, getWeight(link, end, requiredWeight)));
                 }
             }
             if (node >= 0) {
@@ -145,10 +144,11 @@ public final class HealthAggregator {
     }
 
     /** Only a coordinator suffers from its own link, and it avoids the worker by itself, so that link never suffices. */
-    private int getWeight(Evidence link, int end) {
-        Period period = requireNonNull(periodsByEvidence.get(link));
-        boolean isPersistent = period.lastMillis() - period.firstMillis() >= PERSISTENCE_MILLIS;
-        return isPersistent && (link.reporter() >= 0 || end < 0) ? MIN_EVIDENCE_WEIGHT : 1;
+    private static int getWeight(BrokenLink link, int end, int requiredWeight) {
+        if (link.durationMillis() >= PERSISTENCE_MILLIS && (link.reporter() >= 0 || end < 0)) {
+            return requiredWeight;
+        }
+        return link.durationMillis() >= PERSISTENCE_MILLIS / 2 ? Math.ceilDiv(requiredWeight, 2) : 1;
     }
 
     /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. */
@@ -160,11 +160,5 @@ public final class HealthAggregator {
                         || hosts.count(worker.identity().host()) > 1)
                 .map(Worker::index)
                 .collect(Collectors.toSet());
-    }
-
-    private List<Evidence> listEvidence(Symptom symptom) {
-        return periodsByEvidence.keySet().stream()
-                .filter(evidence -> evidence.symptom() == symptom)
-                .toList();
     }
 }

@@ -28,6 +28,7 @@ public final class WorkerHealth {
     private final WorkerDelays delays = new WorkerDelays();
     private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
     private volatile Set<Integer> brokenLinks = Set.of();
+    private volatile Set<Integer> slowWorkers = Set.of();
 
     public void setClusterHealth(ClusterHealth health) {
         clusterHealth = health;
@@ -60,13 +61,19 @@ public final class WorkerHealth {
         stragglerDetector.recordAttempt(samples, startMillis, nowMillis);
     }
 
-    /** Takes the workers that answer no probe of this coordinator, and returns the evidence for the managers. */
-    public HealthReport updateEvidence(Map<Integer, String> unreachableWorkers, List<Worker> workers, long nowMillis) {
+    /** Takes the results of this coordinator's probes, and returns the evidence for the managers. */
+    public HealthReport updateEvidence(
+            Map<Integer, String> unreachableWorkers, Set<Integer> slowLinks, int workerCount, long nowMillis) {
         suspicionExpiriesByWorker.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
-        HealthReport report = new HealthReport(
-                HealthReport.COORDINATOR, unreachableWorkers, stragglerDetector.findStragglers(nowMillis), false);
-        brokenLinks = report.selectUnreachableWorkers(workers);
-        return report;
+        Set<Integer> workerIndexes = Set.copyOf(Sets.union(slowLinks, stragglerDetector.findStragglers(nowMillis)));
+        slowWorkers =
+                workerIndexes.size() <= HealthAggregator.getMaxAvoidedCount(workerCount) ? workerIndexes : Set.of();
+        return new HealthReport(HealthReport.COORDINATOR, unreachableWorkers, slowWorkers, false);
+    }
+
+    /** Sets the links that have been broken for so long that this coordinator needs no verdict on them. */
+    public void setBrokenLinks(Set<Integer> workerIndexes) {
+        brokenLinks = workerIndexes;
     }
 
     public Set<Integer> getUnreachableWorkers() {
@@ -90,7 +97,7 @@ public final class WorkerHealth {
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (workerIndexes.isEmpty()) {
             workerIndexes.addAll(clusterHealth.slowWorkers());
-            workerIndexes.addAll(stragglerDetector.findStragglers(nowMillis));
+            workerIndexes.addAll(slowWorkers);
             workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, statementCount, random, nowMillis));
         }
         return workerIndexes;

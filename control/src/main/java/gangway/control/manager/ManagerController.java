@@ -225,7 +225,13 @@ public final class ManagerController {
     private void updateHealth(long nowMillis) {
         Catalog catalog = context.state.getCatalog();
         ClusterHealth updated = healthAggregator.computeHealth(catalog.workers(), nowMillis);
-        if (context.isLeader()) {
+        if (context.isLeader() && !updated.equals(health)) {
+            for (CoordinatorRecord coordinator : context.state.getCoordinators().listCoordinators()) {
+                if (coordinator.hasLease()) {
+                    context.messages.add(new OutboundMessage.ToCoordinator(
+                            coordinator.getIdentity().address(), new CoordinatorMessage.HealthChange(updated)));
+                }
+            }
             Sets.difference(updated.unreachableWorkers(), health.unreachableWorkers())
                     .forEach(workerIndex -> context.warnings.accept(
                             "avoiding " + catalog.getWorkerName(workerIndex) + ": some of its links are down"));

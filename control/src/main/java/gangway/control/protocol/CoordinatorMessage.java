@@ -27,6 +27,9 @@ public sealed interface CoordinatorMessage {
             @Nullable String version,
             @Nullable ClusterHealth health) implements CoordinatorMessage {}
 
+    /** The leader's verdict has changed. */
+    record HealthChange(ClusterHealth health) implements CoordinatorMessage {}
+
     record CatalogReply(
             long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)
             implements CoordinatorMessage {}

@@ -1,7 +1,9 @@
 package gangway.control.query;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import gangway.control.ticket.Grant;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -17,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * attempts have a single split. Not thread-safe.
  */
 public final class AttemptTracker {
-    private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
+    private static final long CONFIRMATION_TIMEOUT_TICKS = SilenceDetector.countTicks(Duration.ofSeconds(1));
 
-    /** From this attempt on, only the full timeout fails a stalled query, so that false alarms can't use up its attempts. */
-    private static final int FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE = 4;
+    /** Each attempt waits this much longer on a broken link, so that false alarms can't use up a ticket's attempts. */
+    private static final Duration LINK_TIMEOUT_PER_ATTEMPT = Duration.ofSeconds(1);
 
     /** The progress of an attempt. */
     public enum State {
@@ -108,27 +110,32 @@ public final class AttemptTracker {
         }
     }
 
-    /** Call it every {@link SilenceDetector#TICK_INTERVAL}. Returns the workers whose links the host should probe. */
-    public List<Integer> onTick() {
+    /** Call it every {@link SilenceDetector#TICK_INTERVAL}. */
+    public void onTick() {
         if (isOutcomeKnown()) {
             confirmationTicks++;
-            return List.of();
+            return;
         }
-        if (!silenceDetector.advanceTick()) {
-            return List.of();
+        silenceDetector.advanceTick();
+        List<Integer> silentWorkers = silenceDetector.findSilentNodes(unconfirmedWorkers);
+        if (!silentWorkers.isEmpty()) {
+            onWorkersLost(
+                    silentWorkers::contains,
+                    "worker \"%s\" sent no keep-alive for "
+                            + silenceDetector.getTimeout().toSeconds() + " s");
         }
-        List<Integer> overdueWorkers = silenceDetector.findOverdueNodes(unconfirmedWorkers);
+    }
 
-        onWorkersLost(
-                silenceDetector.findSilentNodes(overdueWorkers)::contains,
-                "worker \"%s\" sent no keep-alive for "
-                        + silenceDetector.getTimeout().toSeconds() + " s");
-        return overdueWorkers;
+    /** Returns for how long a link must be broken before the host calls {@link #onLinkBroken}. */
+    public Duration getLinkTimeout() {
+        return Comparators.max(
+                silenceDetector.getLinkTimeout(), LINK_TIMEOUT_PER_ATTEMPT.multipliedBy(grant.attempt() - 1L));
     }
 
     /** Fails a repeatable attempt before its timeout, because it waits on a broken link of {@code unreachableWorker}. */
     public void onLinkBroken(int unreachableWorker) {
-        if (!isOutcomeKnown() && grant.attempt() < FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE) {
+        // A link may have been broken since before this attempt, which must not fail faster than the timeout either.
+        if (!isOutcomeKnown() && silenceDetector.getAge().compareTo(getLinkTimeout()) >= 0) {
             fail(new FailureCause.NodeLoss(
                     "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(unreachableWorker)),
                     List.of()));

@@ -14,10 +14,12 @@ import java.util.Map;
  * <p>Time is counted in the caller's ticks, so that a pause of this process does not look like the silence of others.
  */
 public final class SilenceDetector {
-    public static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
     public static final Duration TIMEOUT = Duration.ofSeconds(6 * Timeouts.WORKER_TIMEOUT_FACTOR);
-    private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
-    private static final long OVERDUE_TICKS = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
+    private static final long TIMEOUT_TICKS = countTicks(TIMEOUT);
+    private static final int KEEP_ALIVE_TICKS = 3;
+    private static final int MAX_KEEP_ALIVE_FACTOR = 4;
+    private static final int AGE_PER_LINK_TIMEOUT = 8;
     private static final int NODES_PER_TIMEOUT = 5;
     private static final int MAX_TIMEOUT_FACTOR = 10;
     public static final Duration MAX_TIMEOUT = TIMEOUT.multipliedBy(MAX_TIMEOUT_FACTOR);
@@ -34,13 +36,31 @@ public final class SilenceDetector {
         timeoutFactor = Math.clamp(nodeCount / NODES_PER_TIMEOUT, 1, MAX_TIMEOUT_FACTOR);
     }
 
+    public static long countTicks(Duration duration) {
+        return duration.toMillis() / TICK_INTERVAL.toMillis();
+    }
+
     public Duration getTimeout() {
         return TIMEOUT.multipliedBy(timeoutFactor);
     }
 
-    /** Counts a tick, and returns whether the grant is old enough to need keep-alives. */
-    public synchronized boolean advanceTick() {
-        return ++tickCount > 1;
+    public synchronized void advanceTick() {
+        tickCount++;
+    }
+
+    /** Returns whether the grant needs a keep-alive. All grants of a node count {@code nodeTickCount}, so that they share messages. */
+    public synchronized boolean isKeepAliveDue(long nodeTickCount) {
+        int intervalTicks = KEEP_ALIVE_TICKS * Math.min(Integer.highestOneBit(timeoutFactor), MAX_KEEP_ALIVE_FACTOR);
+        return tickCount >= intervalTicks && nodeTickCount % intervalTicks == 0;
+    }
+
+    /** Returns for how long the grant waits on a broken link. It grows with the work that a repetition would lose. */
+    public Duration getLinkTimeout() {
+        return Duration.ofMillis(getAge().toMillis() / AGE_PER_LINK_TIMEOUT);
+    }
+
+    public synchronized Duration getAge() {
+        return Duration.ofMillis(TICK_INTERVAL.toMillis() * tickCount);
     }
 
     public synchronized void recordKeepAlive(int nodeIndex) {
@@ -48,18 +68,12 @@ public final class SilenceDetector {
     }
 
     /** Returns the nodes that have been silent for the whole timeout. */
-    public List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
-        return findNodes(nodeIndexes, TIMEOUT_TICKS * timeoutFactor);
-    }
-
-    /** Returns the nodes whose keep-alive is overdue, which justifies a probe of the link. */
-    public List<Integer> findOverdueNodes(Collection<Integer> nodeIndexes) {
-        return findNodes(nodeIndexes, OVERDUE_TICKS);
-    }
-
-    private synchronized List<Integer> findNodes(Collection<Integer> nodeIndexes, long maxSilentTicks) {
-        return nodeIndexes.stream()
-                .filter(nodeIndex -> tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > maxSilentTicks)
-                .toList();
+    public synchronized List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
+        long expiredTick = tickCount - TIMEOUT_TICKS * timeoutFactor;
+        return expiredTick <= 0
+                ? List.of()
+                : nodeIndexes.stream()
+                        .filter(nodeIndex -> lastKeepAliveTicks.getOrDefault(nodeIndex, 0) < expiredTick)
+                        .toList();
     }
 }

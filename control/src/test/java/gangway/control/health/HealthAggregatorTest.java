@@ -27,7 +27,7 @@ final class HealthAggregatorTest {
 
     @Test
     void blamesTheWorkerThatAllBrokenLinksShareUntilTheReportsEnd() {
-        reportLinks(0, 5, 10, 20);
+        reportLastingLinks(5, 10, 20);
 
         assertThat(findUnreachableWorkers(0)).containsExactly(5);
         assertThat(findUnreachableWorkers(HealthAggregator.RETENTION_MILLIS + 1))
@@ -36,8 +36,8 @@ final class HealthAggregatorTest {
 
     @Test
     void avoidsTheWholeHostOfSeveralUnreachableWorkers() {
-        reportLinks(0, 10, 4, 5);
-        reportLinks(0, 20, 4, 5);
+        reportLastingLinks(10, 4, 5);
+        reportLastingLinks(20, 4, 5);
 
         assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
     }
@@ -53,16 +53,33 @@ final class HealthAggregatorTest {
 
     @Test
     void blamesNoWorkerForTheLinksOfOneCoordinator() {
-        reportLinks(0, HealthReport.COORDINATOR, 3, 12, 30);
+        reportLastingLinks(HealthReport.COORDINATOR, 3, 12, 30);
 
         assertThat(findUnreachableWorkers(0)).isEmpty();
     }
 
     @Test
     void blamesNoWorkerDuringGeneralCongestion() {
-        IntStream.range(0, 30).forEach(index -> reportLinks(0, index, index + 1, index + 2));
+        IntStream.range(0, 30).forEach(index -> reportLastingLinks(index, index + 1, index + 2));
 
         assertThat(findUnreachableWorkers(0)).isEmpty();
+    }
+
+    @Test
+    void blamesAWorkerAtOnceOnlyForManyBrokenLinks() {
+        IntStream.range(10, 21).forEach(reporter -> reportLinks(0, reporter, 5));
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+
+        reportLinks(0, 21, 5);
+        assertThat(findUnreachableWorkers(0)).containsExactly(5);
+
+        reportLinks(0, 21);
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+    }
+
+    private void reportLastingLinks(int reporter, Integer... peers) {
+        reportLinks(-HealthAggregator.PERSISTENCE_MILLIS / 2, reporter, peers);
+        reportLinks(0, reporter, peers);
     }
 
     private void reportLinks(long nowMillis, int reporter, Integer... peers) {

@@ -239,6 +239,7 @@ public final class ControlPlane {
             case CoordinatorEffect.SendToWorker send ->
                 endpoint.send(NodeAddress.parse(send.address()), send.message());
             case CoordinatorEffect.CatalogUpdated(Catalog updated) -> {
+                endpoint.setClusterId(controller.getClusterId());
                 queryEffects.accept(effect);
                 catalog = updated;
                 int coordinatorId = controller.getCoordinatorId();

@@ -3,6 +3,7 @@ package gangway.coordinator.cluster;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
+import gangway.control.health.LinkTracker;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.FailureCause;
 import gangway.node.NodeConfig;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -24,7 +26,7 @@ import java.util.function.Supplier;
 /** The addresses of workers, and the I/O behind their {@link WorkerHealth}. Thread-safe. */
 public final class WorkerDirectory {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-    private static final int CONNECTIONS_PER_TICK = 10;
+    private static final int CONNECTIONS_PER_TICK = 4;
 
     /** Beyond this size, most pairs of workers never exchange rows, and their buffers would waste memory. */
     private static final int MAX_FULL_MESH_WORKER_COUNT = 512;
@@ -59,23 +61,29 @@ public final class WorkerDirectory {
     }
 
     public void recordFailure(FailureCause cause) {
-        health.recordFailure(cause, NodeTimer.readClockMillis()).forEach(this::checkLink);
+        health.recordFailure(cause, NodeTimer.readClockMillis()).forEach(this::watchLink);
     }
 
-    public void checkLink(int workerIndex) {
-        links.checkLink(workerIndex, getAddress(catalog.get().getWorker(workerIndex)));
+    public void watchLink(int workerIndex) {
+        links.watchLink(workerIndex, getAddress(catalog.get().getWorker(workerIndex)));
     }
 
-    public boolean isLinkBroken(int workerIndex) {
-        return links.isBroken(workerIndex);
+    public Set<Integer> findBrokenLinks(Duration minTimeout) {
+        return links.findBrokenLinks(minTimeout);
     }
 
     public void onTick() {
         if (usesTls || WarmUpScript.IS_ENABLED) {
             connectNewWorkers();
         }
+        // A worker that has returned at another address gets a new link.
+        links.findBrokenLinks(Duration.ZERO).forEach(this::watchLink);
         links.sendReport(health.updateEvidence(
-                links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));
+                links.advanceTick(),
+                links.findSlowLinks(),
+                catalog.get().workers().size(),
+                NodeTimer.readClockMillis()));
+        health.setBrokenLinks(links.findBrokenLinks(LinkTracker.MAX_TIMEOUT));
     }
 
     /** Connects to the next workers that have registered, offers them a warm-up, and with TLS has each connect to the earlier ones. */

@@ -10,6 +10,7 @@ import gangway.control.health.WorkerHealth;
 import gangway.control.query.AttemptTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
+import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultSpool;
 import gangway.node.NodeTimer;
 import gangway.node.quota.ResourceOwner;
@@ -230,14 +231,20 @@ final class Attempt {
     }
 
     synchronized void onTick() {
-        for (int workerIndex : tracker.onTick()) {
-            if (services.endpoint().isInTlsHandshake(getAddress(workerIndex))) {
-                tracker.onKeepAlive(workerIndex);
-            } else if (services.workers().isLinkBroken(workerIndex)) {
+        WorkerDirectory workers = services.workers();
+        Set<Integer> brokenLinks = workers.findBrokenLinks(tracker.getLinkTimeout());
+        for (int workerIndex : tracker.listUnconfirmedWorkers()) {
+            workers.watchLink(workerIndex);
+            if (brokenLinks.contains(workerIndex)) {
                 failIfUnreachable(workerIndex);
-            } else {
-                services.workers().checkLink(workerIndex);
+            } else if (services.endpoint().isInTlsHandshake(getAddress(workerIndex))) {
+                tracker.onKeepAlive(workerIndex);
             }
+        }
+        tracker.onTick();
+        if (tracker.getFailure() != null) {
+            // Their confirmations can't arrive, so the release fences them without a wait.
+            tracker.onWorkersLost(brokenLinks::contains, "worker \"%s\" is unreachable");
         }
         performTransition();
     }

@@ -139,8 +139,8 @@ public final class QueryService implements AutoCloseable {
 
         services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
-            attempts.values().forEach(Attempt::onTick);
             services.workers().onTick();
+            attempts.values().forEach(Attempt::onTick);
             services.retainedResults().dropExpiredResults();
             services.spoolSpace().updateDiskQuota();
         });

@@ -8,4 +8,11 @@ import java.util.Map;
  *
  * @param brokenPeersByGrant the workers for which a grant waits, and to which the sender's links are broken
  */
-public record KeepAlive(int workerIndex, List<Long> grantIndexes, Map<Long, List<Integer>> brokenPeersByGrant) {}
+public record KeepAlive(int workerIndex, List<Long> grantIndexes, Map<Long, List<Integer>> brokenPeersByGrant) {
+    /**
+     * A worker's answer for the grants that it no longer runs.
+     *
+     * @param splitIndexesByGrant the last split for which it has sent all of its messages
+     */
+    public record Finished(int workerIndex, Map<Long, Integer> splitIndexesByGrant) {}
+}

@@ -12,6 +12,7 @@ import gangway.rpc.stream.StreamMessage.EndMarker;
 import gangway.rpc.stream.StreamMessage.StreamCredit;
 import gangway.rpc.stream.StreamMessage.StreamData;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,7 +142,7 @@ class StreamTest {
     @Test
     void extendsSilenceTimeoutWithNodeCount() {
         SilenceDetector detector = new SilenceDetector(400);
-        for (int tick = 0; tick < 120; tick++) {
+        for (int tick = 0; tick < SilenceDetector.countTicks(Duration.ofSeconds(60)); tick++) {
             detector.advanceTick();
         }
         assertThat(detector.findSilentNodes(List.of(1))).isEmpty();

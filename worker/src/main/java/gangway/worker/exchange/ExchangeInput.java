@@ -10,12 +10,12 @@ import gangway.rpc.stream.StreamMessage.StreamData;
 import gangway.rpc.stream.Waiter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The pages that one task receives from all producers of an exchange. Thread-safe. */
@@ -83,10 +83,10 @@ public final class ExchangeInput implements AutoCloseable {
         }
     }
 
-    public void collectOpenProducers(Collection<Integer> nodeIndexes) {
+    public void forEachOpenProducer(IntConsumer action) {
         streamsByProducer.forEach((producerIndex, stream) -> {
             if (stream.isOpen()) {
-                nodeIndexes.add(producerIndex);
+                action.accept(producerIndex);
             }
         });
     }

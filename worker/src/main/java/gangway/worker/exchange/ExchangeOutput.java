@@ -7,10 +7,10 @@ import gangway.plan.Partitioning;
 import gangway.rpc.stream.OutboundStream;
 import gangway.rpc.stream.Waiter;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The streams from one task to all consumers of its stage. Thread-safe. */
@@ -85,10 +85,10 @@ public final class ExchangeOutput {
         return streams.get(Arrays.binarySearch(consumerIndexes, consumerIndex));
     }
 
-    void collectOpenConsumers(Collection<Integer> nodeIndexes) {
+    void forEachOpenConsumer(IntConsumer action) {
         for (OutboundStream stream : streams) {
             if (stream.isOpen()) {
-                nodeIndexes.add(stream.getId().consumerIndex());
+                action.accept(stream.getId().consumerIndex());
             }
         }
     }

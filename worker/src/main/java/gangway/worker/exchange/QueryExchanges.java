@@ -13,12 +13,12 @@ import gangway.rpc.stream.StreamMessage.StreamClose;
 import gangway.rpc.stream.StreamMessage.StreamCredit;
 import gangway.rpc.stream.StreamMessage.StreamData;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** The streams of all of a query's tasks on one worker. They exist from the start message on. Thread-safe. */
 public final class QueryExchanges implements AutoCloseable {
@@ -83,12 +83,15 @@ public final class QueryExchanges implements AutoCloseable {
     }
 
     /** Returns the other workers with which a stream is still open. */
-    public Set<Integer> listOpenPeers() {
-        Set<Integer> peers = new HashSet<>();
-        inputsById.values().forEach(input -> input.collectOpenProducers(peers));
-        outputsById.values().forEach(output -> output.collectOpenConsumers(peers));
-        peers.remove(workerIndex);
-        peers.remove(StreamId.COORDINATOR);
+    public BitSet findOpenPeers() {
+        BitSet peers = new BitSet();
+        IntConsumer collector = nodeIndex -> {
+            if (nodeIndex != workerIndex && nodeIndex != StreamId.COORDINATOR) {
+                peers.set(nodeIndex);
+            }
+        };
+        inputsById.values().forEach(input -> input.forEachOpenProducer(collector));
+        outputsById.values().forEach(output -> output.forEachOpenConsumer(collector));
         return peers;
     }
 

@@ -60,6 +60,10 @@ public final class QueryRegistry {
     private volatile int ownWorkerIndex = -1;
     private volatile long lastStartMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
+    private volatile Map<Integer, String> brokenLinks = Map.of();
+
+    /** Confined to the timer. */
+    private long tickCount;
 
     /** Registers the message handlers with {@code endpoint}. */
     public QueryRegistry(
@@ -81,7 +85,8 @@ public final class QueryRegistry {
         endpoint.onMessage(StartQuery.class, this::startQuery);
         endpoint.onMessage(CancelQuery.class, this::cancelQuery);
         endpoint.onMessage(StreamMessage.class, (_, message) -> routeStreamMessage(message));
-        endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> routeKeepAlive(keepAlive));
+        endpoint.onMessage(KeepAlive.class, this::routeKeepAlive);
+        endpoint.onMessage(KeepAlive.Finished.class, (_, finished) -> routeFinishedGrants(finished));
         endpoint.onBlockingRequest(QueryProgress.ProgressRequest.class, (_, request) -> {
             WorkerQuery query = queriesByGrantIndex.get(request.grantIndex());
             return query == null ? QueryProgress.EMPTY : query.getProgress();
@@ -97,10 +102,12 @@ public final class QueryRegistry {
 
     /** Sends one keep-alive to each node that waits for a long-running query here. */
     public void onKeepAliveTick() {
+        tickCount++;
+        brokenLinks = links.advanceTick();
         Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
-            for (NodeAddress peer : query.advanceTick()) {
+            for (NodeAddress peer : query.advanceTick(tickCount)) {
                 KeepAlive keepAlive = keepAlives.computeIfAbsent(
                         peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>()));
                 keepAlive.grantIndexes().add(grant.grantIndex());
@@ -136,12 +143,7 @@ public final class QueryRegistry {
     /** See {@link gangway.control.worker.GrantReads}. */
     public boolean mayReadTable(long grantIndex, long tableId) {
         WorkerQuery query = queriesByGrantIndex.get(grantIndex);
-        if (query != null) {
-            return query.scansTable(tableId);
-        }
-        synchronized (this) {
-            return !controller.isFinished(grantIndex);
-        }
+        return query == null ? !isFinished(grantIndex) : query.scansTable(tableId);
     }
 
     public void failAllQueries() {
@@ -187,8 +189,7 @@ public final class QueryRegistry {
 
     private void sendHealthReport() {
         if (ownWorkerIndex >= 0) {
-            links.sendReport(new ManagerMessage.HealthReport(
-                    ownWorkerIndex, links.findUnreachableWorkers(), Set.of(), isStopping));
+            links.sendReport(new ManagerMessage.HealthReport(ownWorkerIndex, brokenLinks, Set.of(), isStopping));
         }
     }
 
@@ -222,13 +223,33 @@ public final class QueryRegistry {
         return effects;
     }
 
-    private void routeKeepAlive(KeepAlive keepAlive) {
+    private void routeKeepAlive(NodeAddress sender, KeepAlive keepAlive) {
+        Map<Long, Integer> finishedSplits = new HashMap<>();
         for (long grantIndex : keepAlive.grantIndexes()) {
             WorkerQuery query = queriesByGrantIndex.get(grantIndex);
             if (query != null) {
                 query.onKeepAlive(keepAlive.workerIndex());
             }
+            if (query == null ? isFinished(grantIndex) : query.hasExited()) {
+                finishedSplits.put(grantIndex, query == null ? Integer.MAX_VALUE : query.getSplitIndex());
+            }
         }
+        if (!finishedSplits.isEmpty()) {
+            endpoint.send(sender, new KeepAlive.Finished(ownWorkerIndex, finishedSplits));
+        }
+    }
+
+    private void routeFinishedGrants(KeepAlive.Finished finished) {
+        finished.splitIndexesByGrant().forEach((grantIndex, splitIndex) -> {
+            WorkerQuery query = queriesByGrantIndex.get(grantIndex);
+            if (query != null) {
+                query.onPeerFinished(finished.workerIndex(), splitIndex);
+            }
+        });
+    }
+
+    private synchronized boolean isFinished(long grantIndex) {
+        return controller.isFinished(grantIndex);
     }
 
     private synchronized WorkerStatus getStatus() {
@@ -259,6 +280,7 @@ public final class QueryRegistry {
                 deferredActions.add(() -> endpoint.send(NodeAddress.parse(send.address()), send.message()));
             case WorkerEffect.Registered(int workerIndex, long clusterId) -> {
                 ownWorkerIndex = workerIndex;
+                endpoint.setClusterId(clusterId);
                 membershipListener.onRegistered(workerIndex, clusterId);
             }
             case WorkerEffect.RegistrationRefused(String reason) -> membershipListener.onRefused(reason);

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -142,7 +141,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
         for (int workerIndex : listDirectPeers()) {
             if (getAddress(workerIndex).equals(address)) {
-                links.checkLink(workerIndex, address);
+                links.watchLink(workerIndex, address);
                 fail(new FailureCause.NodeLoss(
                         "the worker at %s lost its connection to the worker at %s"
                                 .formatted(endpoint.getLocalAddress(), address),
@@ -152,18 +151,23 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     /** Fails the query if a peer is silent. Returns the nodes that need a keep-alive. */
-    List<NodeAddress> advanceTick() {
-        if (!silenceDetector.advanceTick()) {
-            return List.of();
+    List<NodeAddress> advanceTick(long workerTickCount) {
+        silenceDetector.advanceTick();
+        List<Integer> peers = listDirectPeers();
+        for (int peer : peers) {
+            links.watchLink(peer, getAddress(peer));
         }
-        Set<Integer> peers = listDirectPeers();
+        Set<Integer> brokenLinks = links.findBrokenLinks(silenceDetector.getLinkTimeout());
+        brokenPeers = brokenLinks.isEmpty()
+                ? List.of()
+                : peers.stream().filter(brokenLinks::contains).toList();
+        if (!silenceDetector.isKeepAliveDue(workerTickCount)) {
+            return brokenPeers.isEmpty() ? List.of() : List.of(coordinator);
+        }
         peers.stream()
                 .filter(peer -> endpoint.isInTlsHandshake(getAddress(peer)))
                 .forEach(this::onKeepAlive);
-        List<Integer> overduePeers = silenceDetector.findOverdueNodes(peers);
-        overduePeers.forEach(peer -> links.checkLink(peer, getAddress(peer)));
-        brokenPeers = overduePeers.stream().filter(links::isBroken).toList();
-        List<Integer> silentPeers = silenceDetector.findSilentNodes(overduePeers);
+        List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
         if (!silentPeers.isEmpty()) {
             // A worker that misses several peers at once is probably the one that is cut off.
             fail(new FailureCause.NodeLoss(
@@ -176,6 +180,16 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
         return Stream.concat(Stream.of(coordinator), peers.stream().map(this::getAddress))
                 .toList();
+    }
+
+    /** The notice follows all other messages of the peer, so a stream that is still open has lost one. */
+    void onPeerFinished(int workerIndex, int splitIndex) {
+        if (splitIndex >= start.splitIndex() && listDirectPeers().contains(workerIndex)) {
+            fail(new FailureCause.NodeLoss(
+                    "a message from the worker at %s to the worker at %s was lost"
+                            .formatted(getAddress(workerIndex), endpoint.getLocalAddress()),
+                    List.of()));
+        }
     }
 
     /** Makes every driver throw at its next checkpoint or wait. Only the first failure counts. */
@@ -385,9 +399,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
     }
 
-    private Set<Integer> listDirectPeers() {
-        return Sets.intersection(
-                exchanges.listOpenPeers(), start.peerAddresses().keySet());
+    private List<Integer> listDirectPeers() {
+        return exchanges.findOpenPeers().stream()
+                .boxed()
+                .filter(start.peerAddresses()::containsKey)
+                .toList();
     }
 
     @Override

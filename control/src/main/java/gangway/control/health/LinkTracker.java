@@ -1,0 +1,133 @@
+package gangway.control.health;
+
+import com.google.common.collect.Maps;
+import gangway.control.protocol.Timeouts;
+import gangway.control.query.SilenceDetector;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a node probes its links to the workers that it waits for, and when such a link is broken or slow. Not
+ * thread-safe.
+ *
+ * <p>Time is counted in ticks of {@link SilenceDetector#TICK_INTERVAL}, so that a pause of this process breaks no link.
+ * The probe timeout follows the longest recent silence that ended by itself, so it is long on a cold or congested
+ * cluster. See journal/worker-health.md.
+ */
+public final class LinkTracker {
+    /** The probe timeout of a new process, and the longest at any time. */
+    public static final Duration MAX_TIMEOUT = Duration.ofSeconds(3 * Timeouts.WORKER_TIMEOUT_FACTOR);
+
+    static final long SILENT_TICKS_BEFORE_PROBE = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
+    static final long MIN_TIMEOUT_TICKS = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
+    static final long MAX_TIMEOUT_TICKS = SilenceDetector.countTicks(MAX_TIMEOUT);
+    static final long PROBE_INTERVAL_TICKS = 5;
+    static final int MAX_PROBES_PER_TICK = 48;
+
+    /** Halves the timeout in 7 s of traffic. */
+    private static final double TIMEOUT_DECAY_PER_TICK = 0.98;
+
+    /** Ends the probes of a worker that has left for good. */
+    private static final long MAX_SILENT_TICKS = SilenceDetector.countTicks(Duration.ofMinutes(10));
+
+    /** The I/O of a tracker. */
+    public interface Network {
+        /** Returns whether any byte has arrived from the worker since the previous tick. */
+        boolean hasReceived(int workerIndex);
+
+        /** The future fails if the connection is lost, or after {@link #MAX_TIMEOUT}. */
+        Future<?> sendProbe(int workerIndex);
+    }
+
+    private static final class Link {
+        long silentTicks;
+
+        /** The part of {@link #silentTicks} that follows the first probe. */
+        long unansweredTicks;
+
+        @Nullable
+        Future<?> probe;
+
+        long probeAgeTicks;
+        boolean isSlow;
+    }
+
+    private final Network network;
+
+    /** In order of creation, so that the longest silence is probed first. */
+    private final Map<Integer, Link> linksByWorker = new LinkedHashMap<>();
+
+    private double timeoutTicks = (double) MAX_TIMEOUT_TICKS;
+
+    public LinkTracker(Network network) {
+        this.network = network;
+    }
+
+    /** Watches the link until a byte arrives or, once it has needed a probe, until one is answered in time. */
+    public void watchLink(int workerIndex) {
+        linksByWorker.computeIfAbsent(workerIndex, _ -> new Link());
+    }
+
+    public void forgetLink(int workerIndex) {
+        linksByWorker.remove(workerIndex);
+    }
+
+    public void advanceTick() {
+        boolean hasHealthyLink = linksByWorker
+                .entrySet()
+                .removeIf(entry -> !updateLink(entry.getValue(), network.hasReceived(entry.getKey())));
+        if (hasHealthyLink) {
+            timeoutTicks = Math.max((double) MIN_TIMEOUT_TICKS, TIMEOUT_DECAY_PER_TICK * timeoutTicks);
+        }
+        linksByWorker.entrySet().stream()
+                .filter(entry -> needsProbe(entry.getValue()))
+                .limit(MAX_PROBES_PER_TICK)
+                .forEach(entry -> {
+                    entry.getValue().probe = network.sendProbe(entry.getKey());
+                    entry.getValue().probeAgeTicks = 0;
+                });
+    }
+
+    /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
+    public Set<Integer> findBrokenLinks(Duration minTimeout) {
+        long ticks =
+                Math.min(MAX_TIMEOUT_TICKS, Math.max(Math.round(timeoutTicks), SilenceDetector.countTicks(minTimeout)));
+        return Set.copyOf(Maps.filterValues(linksByWorker, link -> link.unansweredTicks >= ticks)
+                .keySet());
+    }
+
+    /** Returns the workers whose latest probe was late, except those that have been silent for {@link #MAX_TIMEOUT}. */
+    public Set<Integer> findSlowLinks() {
+        return Set.copyOf(
+                Maps.filterValues(linksByWorker, link -> link.isSlow && link.unansweredTicks < MAX_TIMEOUT_TICKS)
+                        .keySet());
+    }
+
+    /** Returns whether the link still needs to be watched. */
+    private boolean updateLink(Link link, boolean hasReceived) {
+        if (hasReceived && link.unansweredTicks < MAX_TIMEOUT_TICKS) {
+            timeoutTicks = Math.clamp(2.0 * link.unansweredTicks, timeoutTicks, (double) MAX_TIMEOUT_TICKS);
+        }
+        link.silentTicks = hasReceived ? 0 : link.silentTicks + 1;
+        if (link.probe == null) {
+            return !hasReceived;
+        }
+        link.unansweredTicks = hasReceived ? 0 : link.unansweredTicks + 1;
+        if (++link.probeAgeTicks <= MIN_TIMEOUT_TICKS && link.probe.state() == Future.State.SUCCESS) {
+            return false;
+        }
+        link.isSlow |= link.probeAgeTicks >= MIN_TIMEOUT_TICKS;
+        return link.silentTicks < MAX_SILENT_TICKS;
+    }
+
+    private static boolean needsProbe(Link link) {
+        return link.probe == null
+                ? link.silentTicks >= SILENT_TICKS_BEFORE_PROBE
+                : link.probe.state() == Future.State.SUCCESS
+                        || (link.probe.isDone() && link.probeAgeTicks >= PROBE_INTERVAL_TICKS);
+    }
+}

@@ -1,0 +1,151 @@
+package gangway.control.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class LinkTrackerTest implements LinkTracker.Network {
+    private static final int WORKER = 7;
+
+    private final LinkTracker tracker = new LinkTracker(this);
+    private final Set<Integer> sendingWorkers = new HashSet<>();
+    private final List<CompletableFuture<Boolean>> probes = new ArrayList<>();
+
+    @Test
+    void sendsNoProbeOnALinkThatCarriesBytes() {
+        runTraffic();
+
+        assertThat(probes).isEmpty();
+    }
+
+    @Test
+    void startsWithTheLongestTimeout() {
+        assertThat(countTicksUntilBroken(Duration.ZERO))
+                .isEqualTo(LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.MAX_TIMEOUT_TICKS);
+    }
+
+    @Test
+    void shortensTheTimeoutWhileNoProbeIsLate() {
+        runTraffic();
+
+        assertThat(countTicksUntilBroken(Duration.ZERO))
+                .isEqualTo(LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.MIN_TIMEOUT_TICKS);
+    }
+
+    @Test
+    void limitsTheTimeoutThatAnOldAttemptAsksFor() {
+        runTraffic();
+
+        assertThat(countTicksUntilBroken(Duration.ofHours(1)))
+                .isEqualTo(LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.MAX_TIMEOUT_TICKS);
+    }
+
+    @Test
+    void extendsTheTimeoutAfterAShortSilenceButNotAfterAnOutage() {
+        runTraffic();
+        recoverAfterSilence(100);
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(4);
+        tracker.forgetLink(WORKER);
+
+        recoverAfterSilence(LinkTracker.SILENT_TICKS_BEFORE_PROBE + 6);
+
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isGreaterThan(LinkTracker.SILENT_TICKS_BEFORE_PROBE + 6);
+    }
+
+    @Test
+    void reportsALinkAsSlowUntilAProbeIsAnsweredInTime() {
+        tracker.watchLink(WORKER);
+        advanceTicks(LinkTracker.SILENT_TICKS_BEFORE_PROBE);
+        sendingWorkers.add(WORKER);
+        for (int round = 0; round < 3; round++) {
+            advanceTicks(5);
+            probes.getLast().complete(true);
+            tracker.advanceTick();
+            assertThat(tracker.findSlowLinks()).containsExactly(WORKER);
+            assertThat(tracker.findBrokenLinks(Duration.ZERO)).isEmpty();
+        }
+
+        probes.getLast().complete(true);
+        tracker.advanceTick();
+
+        assertThat(tracker.findSlowLinks()).isEmpty();
+    }
+
+    @Test
+    void repeatsARefusedProbeAtIntervals() {
+        tracker.watchLink(WORKER);
+        advanceTicks(LinkTracker.SILENT_TICKS_BEFORE_PROBE);
+        probes.getLast().completeExceptionally(new IOException("refused"));
+
+        advanceTicks(LinkTracker.PROBE_INTERVAL_TICKS - 1);
+        assertThat(probes).hasSize(1);
+        tracker.advanceTick();
+        assertThat(probes).hasSize(2);
+    }
+
+    @Test
+    void spreadsTheProbesOfManyLinksOverTicks() {
+        IntStream.range(0, 400).forEach(tracker::watchLink);
+
+        advanceTicks(LinkTracker.SILENT_TICKS_BEFORE_PROBE);
+        assertThat(probes).hasSize(LinkTracker.MAX_PROBES_PER_TICK);
+        advanceTicks(10);
+        assertThat(probes).hasSize(400);
+    }
+
+    @Override
+    public boolean hasReceived(int workerIndex) {
+        return sendingWorkers.contains(workerIndex);
+    }
+
+    @Override
+    public Future<?> sendProbe(int workerIndex) {
+        probes.add(new CompletableFuture<>());
+        return probes.getLast();
+    }
+
+    private void recoverAfterSilence(long silentTicks) {
+        tracker.watchLink(WORKER);
+        advanceTicks(silentTicks);
+        sendingWorkers.add(WORKER);
+        for (int round = 0; round < 2; round++) {
+            probes.getLast().complete(true);
+            tracker.advanceTick();
+        }
+        sendingWorkers.clear();
+    }
+
+    private long countTicksUntilBroken(Duration minTimeout) {
+        tracker.watchLink(WORKER);
+        long tickCount = 0;
+        while (tracker.findBrokenLinks(minTimeout).isEmpty() && tickCount < 1000) {
+            tracker.advanceTick();
+            tickCount++;
+        }
+        return tickCount;
+    }
+
+    private void advanceTicks(long tickCount) {
+        for (long tick = 0; tick < tickCount; tick++) {
+            tracker.advanceTick();
+        }
+    }
+
+    private void runTraffic() {
+        sendingWorkers.add(WORKER);
+        for (int tick = 0; tick < 200; tick++) {
+            tracker.watchLink(WORKER);
+            tracker.advanceTick();
+        }
+        sendingWorkers.clear();
+    }
+}
