@@ -1,5 +1,6 @@
 package gangway.worker;
 
+import gangway.worker.heap.OldGenerationLimiter;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
@@ -62,6 +63,7 @@ public final class WorkerMain extends NodeCommand {
         }
         // The JDK reads this property when the first virtual thread is created.
         System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
+         OldGenerationLimiter.install();
         return WorkerNode.start(config, options, new CpuScheduler(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);

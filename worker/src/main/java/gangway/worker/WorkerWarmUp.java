@@ -1,5 +1,6 @@
 package gangway.worker;
 
+import gangway.worker.heap.HeapPrefaulter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
@@ -29,6 +30,8 @@ final class WorkerWarmUp implements AutoCloseable {
 
     /** Most of the gain comes in the first two rounds. The others bring the code that runs once per task to C2. */
     private static final int ROUND_COUNT = 10;
+
+    private static final int PREFAULT_ROUND = 1;
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
@@ -106,14 +109,18 @@ final class WorkerWarmUp implements AutoCloseable {
             }
             List<WarmUpScript.Statement> queries =
                     fetchStatements(endpoint, coordinator, new WarmUpScript.QueriesRequest(writeReports));
+            HeapPrefaulter heap = new HeapPrefaulter();
             for (int round = 0; round < ROUND_COUNT; round++) {
                 for (WarmUpScript.Statement query : queries) {
                     // The loops over rows come first, since they cost a busy worker the most.
                     for (int count = query.readsRows() ? 1 : 4 * (round - 1); count > 0; count--) {
                         throttle.awaitIdleCpu();
                         var _ = cluster.runStatement(query);
-                    }
-                }
+}
+}
+while (round == PREFAULT_ROUND && heap.prefaultNextPages()) {
+throttle.awaitIdleCpu();
+}
             }
             LOG.info("The warm-up finished after {} ms", NodeTimer.readClockMillis() - startMillis);
         } catch (InterruptedException | TimeoutException _) {
