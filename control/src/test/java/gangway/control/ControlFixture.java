@@ -52,10 +52,16 @@ final class ControlFixture {
     private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
     private long nowMillis;
 
+    /** Creates workers with a core for each thread, so that no awaited commit is deferred. */
     ControlFixture(int workerCount, int threadCapacity) {
+        this(workerCount, threadCapacity, /* coreCount= */ threadCapacity);
+    }
+
+    ControlFixture(int workerCount, int threadCapacity, int coreCount) {
         manager.onLeadershipGained(1, nowMillis);
         for (int index = 0; index < workerCount; index++) {
-            workers.add(new WorkerIdentity("worker-" + index, index, "worker-" + index, "host", threadCapacity, 1));
+            workers.add(
+                    new WorkerIdentity("worker-" + index, index, "worker-" + index, "host", threadCapacity, coreCount));
         }
         advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
     }

@@ -1,11 +1,11 @@
 package gangway.worker;
 
-import gangway.worker.heap.OldGenerationLimiter;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
 import gangway.node.options.ByteSizeConverter;
 import gangway.node.options.StartupException;
+import gangway.worker.heap.OldGenerationLimiter;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
@@ -63,7 +63,7 @@ public final class WorkerMain extends NodeCommand {
         }
         // The JDK reads this property when the first virtual thread is created.
         System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
-         OldGenerationLimiter.install();
+        OldGenerationLimiter.install();
         return WorkerNode.start(config, options, new CpuScheduler(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);

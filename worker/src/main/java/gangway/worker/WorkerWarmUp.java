@@ -1,6 +1,5 @@
 package gangway.worker;
 
-import gangway.worker.heap.HeapPrefaulter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
@@ -9,6 +8,7 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
+import gangway.worker.heap.HeapPrefaulter;
 import gangway.worker.query.QueryRegistry;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
@@ -116,11 +116,11 @@ final class WorkerWarmUp implements AutoCloseable {
                     for (int count = query.readsRows() ? 1 : 4 * (round - 1); count > 0; count--) {
                         throttle.awaitIdleCpu();
                         var _ = cluster.runStatement(query);
-}
-}
-while (round == PREFAULT_ROUND && heap.prefaultNextPages()) {
-throttle.awaitIdleCpu();
-}
+                    }
+                }
+                while (round == PREFAULT_ROUND && heap.prefaultNextPages()) {
+                    throttle.awaitIdleCpu();
+                }
             }
             LOG.info("The warm-up finished after {} ms", NodeTimer.readClockMillis() - startMillis);
         } catch (InterruptedException | TimeoutException _) {

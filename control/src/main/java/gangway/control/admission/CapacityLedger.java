@@ -77,6 +77,10 @@ public final class CapacityLedger {
         return requestsByGrantIndex.get(grantIndex);
     }
 
+    public int getGrantCount() {
+        return requestsByGrantIndex.size();
+    }
+
     public List<AdmissionRequest> listGrantHolders() {
         return List.copyOf(requestsByGrantIndex.values());
     }

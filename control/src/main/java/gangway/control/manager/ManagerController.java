@@ -6,13 +6,11 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ReleaseVersion;
 import gangway.control.health.HealthAggregator;
 import gangway.control.protocol.ClusterHealth;
-import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
-import gangway.control.protocol.Outcome;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
@@ -32,7 +30,6 @@ public final class ManagerController {
     private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 200;
     private static final int RECORD_BYTES = 64;
     private static final int REPLICA_CHANGE_BYTES = 1024;
-    private static final int MAX_DEFERRED_RECORD_COUNT = 32;
 
     private final String name;
     private final HealthAggregator healthAggregator = new HealthAggregator();
@@ -134,7 +131,7 @@ public final class ManagerController {
      * current term: an expiry that a deposed leader decided must not be committed by its successor. It may drop one.
      */
     public @Nullable LogEntry pollEntry(long nowMillis, long wallTimeMillis) {
-        if (!context.isLeader() || !(isTimerEntryDue || hasUrgentProposal())) {
+        if (!context.isLeader() || (!isTimerEntryDue && CommitDeferral.canDeferAll(context.proposals, context.state))) {
             return null;
         }
         isTimerEntryDue = false;
@@ -186,22 +183,6 @@ public final class ManagerController {
         context.replicatedStateIndex = stateIndex;
     }
 
-    /**
-     * A release for which nothing waits is deferred until the next tick or the next other proposal. A client's next
-     * submission then shares its commit, instead of waiting for it. Reads start with a proposal, so none sees the delay.
-     */
-    private boolean hasUrgentProposal() {
-        for (LogRecord proposal : context.proposals) {
-            if (context.state.isAwaitingReleases()
-                    || context.proposals.size() > MAX_DEFERRED_RECORD_COUNT
-                    || !(proposal instanceof CommandBatch batch
-                            && batch.commands().stream().allMatch(ManagerController::isConfirmedSuccess))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Returns the size of a batch of commands that takes about as long to apply as {@code logRecord}. */
     private static long estimateCostBytes(LogRecord logRecord) {
         return switch (logRecord) {
@@ -214,12 +195,6 @@ public final class ManagerController {
                                 .sum();
             default -> 0;
         };
-    }
-
-    private static boolean isConfirmedSuccess(Command command) {
-        return command instanceof Command.ReleaseGrant release
-                && release.outcome() instanceof Outcome.Succeeded
-                && release.unconfirmedWorkers().isEmpty();
     }
 
     private void updateHealth(long nowMillis) {

@@ -145,6 +145,14 @@ public final class ClusterStateMachine {
         return scheduler.hasQueuedRequests() || !deferredReplies.isEmpty();
     }
 
+    public boolean hasQueuedTickets(String team) {
+        return catalog.teams().containsKey(team) && scheduler.findHead(team) != null;
+    }
+
+    public int getGrantCount() {
+        return scheduler.getLedger().getGrantCount();
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }

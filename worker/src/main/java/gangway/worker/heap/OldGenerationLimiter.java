@@ -44,7 +44,8 @@ public final class OldGenerationLimiter {
         if (promotedBytes > 0
                 && usage.getUsed() + expectedPromotionBytes > usage.getCommitted()
                 && usage.getCommitted() < usage.getMax()
-                && usage.getUsed() >= MIN_GROWTH_FACTOR * pool.getCollectionUsage().getUsed()) {
+                && usage.getUsed()
+                        >= MIN_GROWTH_FACTOR * pool.getCollectionUsage().getUsed()) {
             System.gc();
         }
     }

@@ -1,13 +1,12 @@
 package gangway.worker.heap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** Runs programs in a JVM with the collector of a worker, an initial heap of 192 MiB, and a maximum of 4 GiB. */
@@ -19,7 +18,9 @@ final class WorkerHeapTest {
 
     @Test
     void prefaultingMakesHeapResident() throws IOException {
-        assumeThat(Path.of("/sys/kernel/mm/transparent_hugepage/enabled")).content().doesNotContain("[never]");
+        assumeThat(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+                .content()
+                .doesNotContain("[never]");
         assertThat(runProgram(PrefaultProgram.class)).isGreaterThan(192 << 10);
     }
 
@@ -37,7 +38,10 @@ final class WorkerHeapTest {
                         program.getName())
                 .redirectErrorStream(true)
                 .start();
-        return Long.parseLong(new String(process.getInputStream().readAllBytes(), UTF_8).lines().toList().getLast());
+        return Long.parseLong(new String(process.getInputStream().readAllBytes(), UTF_8)
+                .lines()
+                .toList()
+                .getLast());
     }
 
     /** Promotes 2 GiB, of which 32 MiB are live at a time, and prints the size of the heap. */
@@ -60,10 +64,11 @@ final class WorkerHeapTest {
         private PrefaultProgram() {}
 
         public static void main(String[] arguments) throws IOException {
-            
+
             HeapPrefaulter heap = new HeapPrefaulter();
             while (heap.prefaultNextPages()) {}
-            System.out.println(Files.readString(Path.of("/proc/self/status")).replaceFirst("(?s).*VmRSS:\\s*(\\d+).*", "$1"));
+            System.out.println(
+                    Files.readString(Path.of("/proc/self/status")).replaceFirst("(?s).*VmRSS:\\s*(\\d+).*", "$1"));
         }
     }
 }

@@ -1,0 +1,59 @@
+package gangway.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Timeouts;
+import gangway.control.ticket.TicketState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The only worker has one core, so 8 grants saturate it. */
+final class CommitDeferralTest {
+    private final ControlFixture cluster = new ControlFixture(1, 64, 1);
+    private final ControlFixture.Coordinator coordinator = cluster.startCoordinator("coordinator");
+
+    @Test
+    void admitsSuccessorAtOnceUnlessWorkersAreSaturated() {
+        List<Long> ticketIds = fillTeam(7);
+
+        coordinator.releaseTicket(ticketIds.getFirst());
+
+        assertThat(cluster.getState(ticketIds.getLast())).isEqualTo(TicketState.RUNNING);
+    }
+
+    @Test
+    void sharesOneEntryPerTickWhileWorkersAreSaturated() {
+        List<Long> ticketIds = fillTeam(8);
+        cluster.entryCount = 0;
+
+        coordinator.releaseTicket(ticketIds.get(0));
+        coordinator.releaseTicket(ticketIds.get(1));
+        coordinator.submitQuery(ControlFixture.createRequest("busy", null, false, false), 1);
+        assertThat(cluster.entryCount).isZero();
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+
+        assertThat(cluster.entryCount).isEqualTo(1);
+        assertThat(coordinator.listEffects(CoordinatorEffect.TicketGranted.class))
+                .hasSize(10);
+    }
+
+    @Test
+    void neverDelaysIdleTeamOrHttpClient() {
+        coordinator.createTeam("idle", ControlFixture.createLimit(8));
+        long lastTicketId = fillTeam(8).getLast();
+
+        assertThat(cluster.getState(coordinator.submitRead("idle", 1))).isEqualTo(TicketState.RUNNING);
+        assertThat(coordinator.submitTicket(ControlFixture.createRequest("busy", null, false, true), 1))
+                .isEqualTo(lastTicketId + 2);
+    }
+
+    /** Returns {@code threadLimit} running tickets and a queued one. */
+    private List<Long> fillTeam(int threadLimit) {
+        coordinator.createTeam("busy", ControlFixture.createLimit(threadLimit));
+        return Stream.generate(() -> coordinator.submitRead("busy", 1))
+                .limit(threadLimit + 1L)
+                .toList();
+    }
+}
