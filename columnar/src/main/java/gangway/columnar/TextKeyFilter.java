@@ -15,6 +15,7 @@ public final class TextKeyFilter implements KeyFilter {
 
     /** Creates an empty filter for up to {@code keyCount} strings. */
     public TextKeyFilter(int keyCount) {
+
         words = new int[IntMath.ceilingPowerOfTwo(Math.max(MIN_WORD_COUNT, keyCount / MAX_KEYS_PER_WORD))];
     }
 
@@ -24,11 +25,23 @@ public final class TextKeyFilter implements KeyFilter {
                 keys instanceof DictionaryVector encoded ? encoded.dictionary().getEntries() : (TextVector) keys;
         int[] codes = keys instanceof DictionaryVector encoded ? encoded.codes() : null;
         boolean[] nulls = keys.nulls();
+        int[] indexes = new int[rowCount];
+        int count = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (nulls == null || !nulls[rowIndex]) {
-                int index = codes == null ? rowIndex : codes[rowIndex];
-                addKey(strings.bytes(), strings.offsets()[index], strings.getLength(index));
+            int index = codes == null ? rowIndex : codes[rowIndex];
+            if ((nulls == null || !nulls[rowIndex]) && (count == 0 || indexes[count - 1] != index)) {
+                indexes[count++] = index;
             }
+        }
+        for (int index = 0; index < count; index++) {
+            includeInBounds(strings.bytes(), strings.offsets()[indexes[index]], strings.getLength(indexes[index]));
+        }
+
+        int[] hashes = indexes;
+        ByteWords.hashRows(strings.bytes(), strings.offsets(), indexes, count, hashes);
+        for (int index = 0; index < count; index++) {
+            int hash = hashes[index];
+            words[hash & (words.length - 1)] |= (1 << (hash >>> 27)) | (1 << (hash >>> 22));
         }
     }
 
@@ -39,12 +52,7 @@ public final class TextKeyFilter implements KeyFilter {
 
     /** Writes 1 to {@code results} for each of {@code indexes} whose string may be a key, otherwise 0. The arrays may be the same. */
     public void testStrings(TextVector strings, int[] indexes, int count, int[] results) {
-        byte[] bytes = strings.bytes();
-        int[] offsets = strings.offsets();
-        for (int index = 0; index < count; index++) {
-            int offset = offsets[indexes[index]];
-            results[index] = hashString(bytes, offset, offsets[indexes[index] + 1] - offset);
-        }
+        ByteWords.hashRows(strings.bytes(), strings.offsets(), indexes, count, results);
         testHashes(words, results, count);
     }
 
@@ -53,9 +61,7 @@ public final class TextKeyFilter implements KeyFilter {
         return (long) Integer.BYTES * words.length;
     }
 
-    private void addKey(byte[] bytes, int offset, int length) {
-        int hash = hashString(bytes, offset, length);
-        words[hash & (words.length - 1)] |= (1 << (hash >>> 27)) | (1 << (hash >>> 22));
+    private void includeInBounds(byte[] bytes, int offset, int length) {
         if (minimum.compareWith(bytes, offset, length) > 0) {
             minimum.assignString(bytes, offset, length);
         }
@@ -70,18 +76,6 @@ public final class TextKeyFilter implements KeyFilter {
             int word = words[hash & (words.length - 1)];
             hashes[index] = (word >>> (hash >>> 27)) & (word >>> (hash >>> 22)) & 1;
         }
-    }
-
-    /** Most business keys have 8 to 16 bytes, which two overlapping words cover. */
-    private static int hashString(byte[] bytes, int offset, int length) {
-        return length >= Long.BYTES && length <= 2 * Long.BYTES
-                ? mixWords(ByteWords.readWord(bytes, offset), ByteWords.readWord(bytes, offset + length - Long.BYTES))
-                : (int) KeyHash.hashBytes(bytes, offset, length);
-    }
-
-    private static int mixWords(long first, long last) {
-        long hash = Long.rotateLeft(first * 0xBF58476D1CE4E5B9L, 29) + last;
-        return (int) (((hash ^ (hash >>> 29)) * 0x94D049BB133111EBL) >>> 32);
     }
 
     /** The first 16 bytes of a string, padded with zeros, as two signed integers that sort as those bytes do. */

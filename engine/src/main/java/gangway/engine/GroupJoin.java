@@ -6,22 +6,13 @@ import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
-import gangway.columnar.Vector;
-import gangway.columnar.VectorBuilder;
-import gangway.engine.accumulator.Accumulator;
-import gangway.engine.accumulator.Accumulators;
-import gangway.engine.accumulator.ArgumentBinding;
-import gangway.engine.context.BatchReader;
 import gangway.engine.join.HashJoin;
-import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
-import gangway.engine.vector.Columns;
-import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
@@ -31,10 +22,9 @@ import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,30 +36,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. See journal/join-kernels.md.
  */
 final class GroupJoin {
-    /** Fewer groups fit in each driver's own table, which needs no lock. */
-    private static final int MIN_GROUP_COUNT = 1 << 14;
-
-    /** Covers the largest state, a 128-bit sum with its scale and count. */
-    private static final int BYTES_PER_STATE = 32;
-
-    private static final Set<AggregateFunction> FUNCTIONS = EnumSet.of(
-            AggregateFunction.COUNT,
-            AggregateFunction.SUM,
-            AggregateFunction.AVG,
-            AggregateFunction.MIN,
-            AggregateFunction.MAX);
 
     private final PlanNode.Aggregate aggregate;
     private final PlanNode.Join joinNode;
     private final HashJoin join;
     private final int[] buildColumns;
-    private final MemoryReservation memory;
-
-    /** One for each call. All drivers update them, each under its own monitor. */
-    private final List<Accumulator> accumulators = new ArrayList<>();
-
-    /** Whether the build row at each position has a match. It changes only from false to true, so its races are harmless. */
-    private boolean[] isMatched = {};
+    private final PositionGroups groups;
 
     private GroupJoin(
             PlanNode.Aggregate aggregate,
@@ -80,18 +52,17 @@ final class GroupJoin {
         this.aggregate = aggregate;
         this.joinNode = joinNode;
         this.buildColumns = buildColumns;
-        memory = resources.createReservation();
-        join = new HashJoin(joinNode, outputIndexes, buildColumns, this::tryCreateGroups, resources);
+        groups = new PositionGroups(aggregate, resources);
+        join = new HashJoin(joinNode, outputIndexes, buildColumns, groups::tryCreateGroups, resources);
     }
 
     /** Returns null unless the group columns include all join keys, are all determined by a build row, and feed no call. */
     static @Nullable GroupJoin tryCreate(PlanNode.Aggregate aggregate, TaskResources resources) {
         PlanNode input = aggregate.input() instanceof PlanNode.Project project ? project.input() : aggregate.input();
-        if (aggregate.step() != PlanNode.Aggregate.Step.SINGLE
-                || !(input instanceof PlanNode.Join join)
+        if (!(input instanceof PlanNode.Join join)
                 || join.type() != JoinType.INNER
                 || join.keys().isEmpty()
-                || !aggregate.calls().stream().allMatch(GroupJoin::hasFixedState)) {
+                || !PositionGroups.isSupported(aggregate)) {
             return null;
         }
         List<DataType> types = join.getOutputTypes();
@@ -139,66 +110,21 @@ final class GroupJoin {
     Step.@Nullable SharedWork startOutput(OperatorFactory consumer) {
         AtomicInteger nextPosition = new AtomicInteger();
         return join.emitsPositions()
-                ? driver -> Pipeline.runPipeline(openReader(nextPosition), consumer, driver)
+                ? driver -> Pipeline.runPipeline(
+                        groups.openReader(
+                                join.createPositionReader(buildColumns), nextPosition, /* readsMatched= */ true),
+                        consumer,
+                        driver)
                 : null;
     }
 
     void releaseGroups() {
-        accumulators.clear();
-        isMatched = new boolean[0];
-        memory.release();
+        groups.releaseGroups();
         join.releaseTable();
     }
 
-    private boolean tryCreateGroups(int groupCount) {
-        if (groupCount < MIN_GROUP_COUNT
-                || !memory.tryResize(
-                        (1L + (long) BYTES_PER_STATE * aggregate.calls().size()) * groupCount)) {
-            return false;
-        }
-        isMatched = new boolean[groupCount];
-        aggregate.calls().forEach(call -> accumulators.add(Accumulators.create(call)));
-        accumulators.forEach(accumulator -> accumulator.growGroups(groupCount));
-        return true;
-    }
-
-    private BatchReader openReader(AtomicInteger nextPosition) {
-        HashJoin.PositionReader groupColumns = join.createPositionReader(buildColumns);
-        int[] selection = new int[Batch.MAX_ROW_COUNT];
-        int[] positions = new int[Batch.MAX_ROW_COUNT];
-        List<VectorBuilder> results = aggregate.calls().stream()
-                .map(call -> new VectorBuilder(call.resultType()))
-                .toList();
-        return () -> {
-            int start = nextPosition.getAndAdd(Batch.MAX_ROW_COUNT);
-            int groupCount = Math.min(Batch.MAX_ROW_COUNT, isMatched.length - start);
-            int count = 0;
-            for (int index = 0; index < groupCount; index++) {
-                selection[count] = index;
-                positions[count] = start + index;
-                count += isMatched[start + index] ? 1 : 0;
-            }
-            if (count == 0) {
-                return groupCount <= 0 ? null : new Batch(0);
-            }
-            Vector[] columns =
-                    Arrays.copyOf(groupColumns.readRows(positions, count), buildColumns.length + results.size());
-            for (int index = 0; index < results.size(); index++) {
-                VectorBuilder result = results.get(index);
-                result.clear();
-                synchronized (accumulators.get(index)) {
-                    result.appendSelected(accumulators.get(index).getResults(start, groupCount), selection, 0, count);
-                }
-                columns[buildColumns.length + index] = result.build();
-            }
-            return new Batch(count, columns);
-        };
-    }
-
     private final class Collector implements Operator {
-        private final List<ArgumentBinding> bindings = aggregate.calls().stream()
-                .map(call -> new ArgumentBinding(call, aggregate.input().getOutputTypes()))
-                .toList();
+        private final BiConsumer<Batch, int[]> collector = groups.createCollector();
         private final int[] positions = new int[Batch.MAX_ROW_COUNT];
 
         @Override
@@ -207,14 +133,7 @@ final class GroupJoin {
                     ((LongVector) batch.getColumn(aggregate.groupColumns().getFirst())).values(),
                     batch.rowCount(),
                     positions);
-            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                isMatched[positions[rowIndex]] = true;
-            }
-            for (int index = 0; index < bindings.size(); index++) {
-                synchronized (accumulators.get(index)) {
-                    bindings.get(index).addRows(accumulators.get(index), positions, batch);
-                }
-            }
+            collector.accept(batch, positions);
         }
 
         @Override
@@ -224,13 +143,6 @@ final class GroupJoin {
 
         @Override
         public void finish() {}
-    }
-
-    private static boolean hasFixedState(AggregateCall call) {
-        return call.isDecomposable()
-                && !call.isDistinct()
-                && FUNCTIONS.contains(call.function())
-                && Columns.haveFixedSize(call.getStateTypes());
     }
 
     private static boolean readsColumn(AggregateCall call, int column) {

@@ -65,6 +65,9 @@ final class StepPlanner {
     /** The join of each {@link GroupJoin} that is being planned. Its aggregation releases it. */
     private final IdentityHashMap<PlanNode.Join, HashJoin> groupedJoins = new IdentityHashMap<>(1);
 
+    /** The join above each aggregation that is being planned as the probe side of a {@link GroupedProbeJoin}. */
+    private final IdentityHashMap<PlanNode.Aggregate, GroupedProbeJoin> groupedProbes = new IdentityHashMap<>(1);
+
     /** The recursion of which this plans one iteration, or null if it plans a task. */
     private final @Nullable RecursiveUnion recursion;
 
@@ -280,8 +283,20 @@ final class StepPlanner {
             addStep(join::startBuild);
             addStep(Step.createSerial(join::finishBuild));
         }
+        GroupedProbeJoin groupedProbe =
+                recursion == null && groupedJoin == null ? GroupedProbeJoin.tryCreate(node, join, resources) : null;
+        if (groupedProbe != null) {
+            groupedProbes.put(groupedProbe.getAggregate(), groupedProbe);
+            addStep(Step.createSerial(_ -> groupedProbe.prepareGroups()));
+        }
         addNode(node.probe(), inputFilters.probe(), driver -> join.createProbe(consumer, driver));
-        addStep(_ -> join.startRemainingOutput(consumer));
+        if (groupedProbe == null) {
+            addStep(_ -> join.startRemainingOutput(consumer));
+        } else {
+            addStep(_ -> groupedProbe.startOutput(consumer, /* emitsMatched= */ true));
+            addStep(_ -> groupedProbe.startOutput(consumer, /* emitsMatched= */ false));
+            addStep(Step.createSerial(_ -> groupedProbe.releaseGroups()));
+        }
         addStep(Step.createSerial(_ -> {
             if (groupedJoin == null && (recursion == null || !recursion.retainJoin(node, join))) {
                 join.releaseTable();
@@ -312,10 +327,16 @@ final class StepPlanner {
             addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
             return;
         }
-        GroupJoin groupJoin = recursion == null ? GroupJoin.tryCreate(node, resources) : null;
+        GroupedProbeJoin groupedProbe = groupedProbes.remove(node);
+        GroupJoin groupJoin = recursion == null && groupedProbe == null ? GroupJoin.tryCreate(node, resources) : null;
 
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
-        if (groupJoin == null) {
+        if (groupedProbe != null) {
+            addNode(
+                    node.input(),
+                    inputFilters,
+                    driver -> groupedProbe.createCollector(aggregation::createCollector, driver));
+        } else if (groupJoin == null) {
             addNode(node.input(), inputFilters, aggregation::createCollector);
         } else {
             groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());

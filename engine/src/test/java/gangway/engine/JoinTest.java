@@ -238,6 +238,55 @@ class JoinTest {
                 TestRows.createRows(63_000, index -> List.of(index, index / 7)));
     }
 
+    /** Unique invoices index the accumulators. The last third have no payment, and some payments have no invoice. */
+    @ParameterizedTest
+    @EnumSource
+    void joinsInvoicesWithTheCountOfTheirPayments(TestHost.Mode mode) {
+        int invoiceCount = 30_000;
+        for (JoinType type : List.of(JoinType.INNER, JoinType.RIGHT)) {
+            for (int repeatedCount = 0; repeatedCount <= 1; repeatedCount++) {
+                TestHost host = new TestHost(mode);
+                PlanNode payments = host.addTable(
+                        PAIR_TYPES,
+                        TestRows.createRows(
+                                40_100, index -> TestRows.createRow(index, index < 9 ? null : index / 2 - 50)));
+                List<List<Object>> invoices = TestRows.createRows(
+                        invoiceCount + repeatedCount, index -> List.of(index % invoiceCount, "customer" + index));
+                PlanNode join = new PlanNode.Join(
+                        type,
+                        AggregationTest.createSingleStep(payments, List.of(1), List.of(AggregationTest.COUNT_ROWS)),
+                        host.addTable(List.of(DataType.BIGINT, DataType.TEXT), invoices),
+                        FIRST_COLUMNS,
+                        null,
+                        List.of(1, 3));
+
+                TestRows.assertSameRowsInAnyOrder(
+                        host.runPlan(join),
+                        invoices.stream()
+                                .map(invoice -> TestRows.createRow(
+                                        (Long) invoice.getFirst() < 20_000 ? (Object) 2L : null, invoice.getLast()))
+                                .filter(row -> type == JoinType.RIGHT || row.getFirst() != null)
+                                .toList());
+            }
+        }
+    }
+
+    /** The probe rows repeat a few combinations at first, and then have so many that the cache of matches is abandoned. */
+    @ParameterizedTest
+    @EnumSource
+    void matchesNestedLoopsWhenProbeRowsRepeatTheirValues(JoinType type) {
+        List<List<Object>> probe = TestRows.createRows(
+                30_000,
+                index -> TestRows.createRow(
+                        index % 7 == 0 ? null : index % 4, index < 4500 || index % 50 == 0 ? index % 29 : index));
+        List<List<Object>> build = TestRows.createRows(27, index -> List.of(index % 3, index));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode.Join join = createJoin(
+                type, host.addTable(PAIR_TYPES, probe), host.addTable(PAIR_TYPES, build), FIRST_COLUMNS, true);
+
+        TestRows.assertSameRowsInAnyOrder(host.runPlan(join), computeExpected(join, probe, build));
+    }
+
     /** Most build rows have one key, so that their partition is joined in several chunks. */
     @ParameterizedTest
     @EnumSource

@@ -2,6 +2,7 @@ package gangway.planner;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,9 +77,11 @@ class DistributedAnswerTest {
                         new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> Double.NaN));
 
                 assertThat(plan.isValid(catalog)).isTrue();
-                assertThat(formatRows(cluster.executePlan(index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1))))
-                        .as(() -> sql + "\n" + setup + "\n"
-                                + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of())))
+                Supplier<String> description = () ->
+                        sql + "\n" + setup + "\n" + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of()));
+                DistributedPlan sizedPlan = index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1);
+                assertThat(formatRows(assertDoesNotThrow(() -> cluster.executePlan(sizedPlan), sql)))
+                        .as(description)
                         .isEqualTo(formatRows(queryRows(reference, sql)));
             }
         }

@@ -35,6 +35,8 @@ class JoinRewriteTest {
         SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 6) | 2
         SELECT (SELECT count(*) FROM charges WHERE shipment_id = s.shipment_id), (SELECT sum(amount) FROM charges WHERE shipment_id = s.shipment_id) FROM shipments s | 2
         SELECT lane_id FROM shipments LEFT JOIN (SELECT shipment_id, sum(amount) FROM charges GROUP BY 1) c USING (shipment_id) | 1
+        SELECT (SELECT trip_id FROM events WHERE shipment_id = s.shipment_id AND delay <= ship_day ORDER BY delay DESC LIMIT 1) FROM shipments s | 2
+        WITH t AS (SELECT delay FROM shipments JOIN events USING (shipment_id) WHERE lane_id < 9) SELECT * FROM t WHERE delay > (SELECT avg(delay) FROM t) | 2
         """)
     void scansNoMoreOftenThanNeeded(String sql, int expectedScanCount) {
         assertThat(findNodes(sql, TableScan.class)).hasSize(expectedScanCount);
@@ -56,6 +58,7 @@ class JoinRewriteTest {
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM shipments WHERE (lane_id, ship_day) IN ((1, 2), (3, 4))",
+                "SELECT * FROM shipments FULL JOIN events USING (shipment_id) FULL JOIN charges USING (shipment_id) WHERE shipment_id < 9",
                 "WITH p AS (SELECT 100 AS first_day) SELECT count(*) FROM shipments, p WHERE ship_day >= first_day",
                 "SELECT count(*) FROM shipments a JOIN shipments b ON b.lane_id = a.lane_id AND b.ship_day = a.ship_day - 7 WHERE a.ship_day = 100",
                 "WITH t AS (SELECT lane_id, ship_day, count(*) FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b USING (lane_id) WHERE a.ship_day = 3 AND b.ship_day = 4"
@@ -64,6 +67,46 @@ class JoinRewriteTest {
         assertThat(findNodes(sql, TableScan.class))
                 .isNotEmpty()
                 .noneMatch(scan -> scan.domains().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(delay) FROM shipments s LEFT JOIN events e ON e.shipment_id = s.shipment_id OR e.trip_id = s.customer_id",
+                "SELECT 1 FROM shipments s WHERE EXISTS (SELECT FROM events e WHERE s.shipment_id IN (e.shipment_id, e.trip_id))",
+                "SELECT 1 FROM shipments s WHERE NOT EXISTS (SELECT FROM events e WHERE s.shipment_id IN (e.shipment_id, e.trip_id))",
+                "SELECT 1 FROM shipments s FULL JOIN events e ON trip_id = customer_id OR (trip_id IS NULL AND customer_id IS NULL)"
+            })
+    void needsNoNestedLoopForADisjunction(String sql) {
+        assertThat(findNodes(sql, Join.class))
+                .isNotEmpty()
+                .noneMatch(join -> join.keys().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT delay FROM shipments LEFT JOIN events USING (shipment_id) WHERE ship_day = 3",
+                "SELECT lane_id FROM shipments s WHERE ship_day = 3 AND NOT EXISTS (SELECT FROM events WHERE shipment_id = s.shipment_id)",
+                "SELECT (SELECT sum(delay) FROM events WHERE shipment_id = s.shipment_id) FROM customers JOIN shipments s USING (customer_id) WHERE name = 'a'",
+                "SELECT delay FROM shipments LEFT JOIN events USING (shipment_id) ORDER BY ship_day LIMIT 10"
+            })
+    void restrictsALargeInputBeforeItsExchange(String sql) {
+        long eventsId = catalog.getTable("events").id();
+
+        assertThat(findNodes(sql, Join.class))
+                .anyMatch(join -> join.type() == JoinType.SEMI
+                        && join.probe() instanceof TableScan scan
+                        && scan.tableId() == eventsId);
+    }
+
+    @Test
+    void aggregatesThePaddedInputBelowALeftJoin() {
+        assertThat(findNodes(
+                        "SELECT region, count(*), avg(ship_day) FROM lanes LEFT JOIN shipments USING (lane_id) GROUP BY 1",
+                        PlanNode.Aggregate.class))
+                .anyMatch(step -> step.step() == PlanNode.Aggregate.Step.PARTIAL
+                        && PlanNodes.findNodes(step, Join.class).isEmpty());
     }
 
     @Test

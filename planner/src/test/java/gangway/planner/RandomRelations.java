@@ -92,6 +92,8 @@ final class RandomRelations {
                             "(x.<column> = y.<column> OR (x.b = y.<column> AND y.c > 1))",
                             "x.a = y.a AND x.b >= y.b AND (x.b < y.c OR y.c IS NULL)",
                             "x.a = y.a AND x.b <> y.b",
+                            "(x.a = y.<column> OR (x.a IS NULL AND y.a IS NULL))",
+                            "(x.a > y.a OR (x.a = y.<column> AND x.b > y.b))",
                             "((x.a = y.a AND x.b = 1 AND y.c > 1) OR (x.a = y.a AND x.b > 2 AND y.c < 3))")),
             Map.entry(
                     "subquery",

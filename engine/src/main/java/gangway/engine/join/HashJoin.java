@@ -8,6 +8,7 @@ import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.engine.context.TaskContext;
 import gangway.engine.key.BitmapKeyIndex;
+import gangway.engine.key.KeyFinder;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
@@ -214,6 +215,16 @@ public final class HashJoin {
     /** Returns whether positions replace output columns, which needs one table with unique keys. Valid after {@link #finishBuild}. */
     public boolean emitsPositions() {
         return emitsPositions;
+    }
+
+    /** Returns the number of build rows if they are in memory and have unique keys, otherwise 0. Valid after {@link #finishBuild}. */
+    public int countUniqueRows() {
+        return table == null || table.keyOffsets != null ? 0 : table.rowCount;
+    }
+
+    /** Returns a finder of the position of each key, if the keys are unique. It ignores the NULL flags. */
+    public KeyFinder createPositionFinder() {
+        return RowMatcher.createFinder(layout, requireNonNull(table));
     }
 
     /** Reads some build columns. Confined to one driver. */

@@ -30,6 +30,8 @@ final class JoinTable {
     /** Covers the row ids, key offsets and match flags. */
     private static final int POSITION_BYTES_PER_ROW = 2 * Integer.BYTES + 1;
 
+    private static final int MIN_LONG_SEARCH_ROW_COUNT = 8;
+
     /** {@code positions} is null if each row's position is its key's id. */
     private record Input(BuildRows rows, int @Nullable [] positions) {}
 
@@ -66,6 +68,7 @@ final class JoinTable {
     /** What {@link #storeRows} needs, until {@link #finishTable}. */
     private @Nullable Input input;
 
+    private boolean hasLongSearches;
     private @Nullable RangeIndex rangeIndex;
     private @Nullable PeriodIndex periodIndex;
     private @Nullable JoinTable allCandidates;
@@ -151,13 +154,19 @@ final class JoinTable {
     /** Called on one driver, after all have returned from {@link #storeRows}. */
     void finishTable(Runnable checkpoint) {
         input = null;
-        if (keyOffsets == null || layout.inequalities.isEmpty()) {
+        if (keyOffsets == null || layout.residual == null) {
             return;
         }
         periodIndex = PeriodIndex.tryCreate(layout, payload, keyOffsets, checkpoint);
-        if (periodIndex == null && RangeIndex.isSuitable(keyOffsets)) {
+        hasLongSearches = periodIndex == null && RangeIndex.estimateRowsPerKey(keyOffsets) >= MIN_LONG_SEARCH_ROW_COUNT;
+        if (hasLongSearches && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
             rangeIndex = new RangeIndex(layout, payload, keyOffsets, checkpoint);
         }
+    }
+
+    /** Returns whether a probe row tests the residual on several rows, on average. */
+    boolean hasLongSearches() {
+        return hasLongSearches;
     }
 
     RangeIndex.@Nullable Finder createRangeFinder() {

@@ -8,6 +8,7 @@ import gangway.columnar.LongVector;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.memory.TaskResources;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +39,15 @@ final class ProbeFlagQueue implements AutoCloseable {
                 rowCount, new LongVector(ZEROS, flags.isMatched()), new LongVector(ZEROS, flags.isUnknown()))));
     }
 
-    /** Returns the oldest flags, valid until the next call. */
+    /** Returns a copy of the oldest flags, because the caller changes them and a decoded vector may be shared. */
     ProbeOperator.ProbeFlags removeFlags() {
         if (!layout.tracksProbeRows()) {
             return new ProbeOperator.ProbeFlags(layout, 0);
         }
         Batch batch = blocks.remove().readBatch(decoder);
         return new ProbeOperator.ProbeFlags(
-                requireNonNull(batch.getColumn(0).nulls()),
-                requireNonNull(batch.getColumn(1).nulls()));
+                Arrays.copyOf(requireNonNull(batch.getColumn(0).nulls()), batch.rowCount()),
+                Arrays.copyOf(requireNonNull(batch.getColumn(1).nulls()), batch.rowCount()));
     }
 
     @Override

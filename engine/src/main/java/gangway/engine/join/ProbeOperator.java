@@ -33,6 +33,8 @@ final class ProbeOperator extends StreamingOperator {
     private final Driver driver;
     private final JoinProjection output;
     private final RowMatcher matcher;
+    private @Nullable MatchCache matchCache;
+    private long probedRowCount;
     private @Nullable RowMatcher nullBuildKeyMatcher;
     private @Nullable RowMatcher nullProbeKeyMatcher;
     private final ProbeFlags reusedFlags;
@@ -61,6 +63,11 @@ final class ProbeOperator extends StreamingOperator {
     public void processBatch(Batch probe) {
         Arrays.fill(reusedFlags.isMatched(), false);
         Arrays.fill(reusedFlags.isUnknown(), false);
+        boolean wasSmall = probedRowCount < Batch.MAX_ROW_COUNT;
+        probedRowCount += probe.rowCount();
+        if (wasSmall && probedRowCount >= Batch.MAX_ROW_COUNT && MatchCache.isSuitable(layout, table)) {
+            matchCache = new MatchCache(layout, table, driver, layout.type.emitsPairs() ? this::emitPairs : null);
+        }
         boolean padsInPlace = layout.type.emitsPairs() && layout.tracksProbeRows() && matcher.hasUniqueMatches();
         isPaddingPending = padsInPlace;
         matchRows(probe, reusedFlags);
@@ -74,9 +81,19 @@ final class ProbeOperator extends StreamingOperator {
         return (table.rowCount > 0 || layout.type.emitsUnmatchedProbeRows()) && super.needsInput();
     }
 
+    @Override
+    public void finish() {
+        releaseMatchCache();
+        super.finish();
+    }
+
     /** Emits the matching pairs, and adds what it learns about the probe rows to {@code flags}. */
     void matchRows(Batch probe, ProbeFlags flags) {
-        matcher.matchRows(probe, layout.tracksProbeRows() && !isPaddingPending ? flags.isMatched() : null, null);
+        boolean[] isMatched = layout.tracksProbeRows() && !isPaddingPending ? flags.isMatched() : null;
+        if (matchCache == null || !matchCache.tryMatchRows(probe, isMatched)) {
+            releaseMatchCache();
+            matcher.matchRows(probe, isMatched, null);
+        }
         if (layout.type != JoinType.NULL_AWARE_MARK) {
             return;
         }
@@ -141,6 +158,13 @@ final class ProbeOperator extends StreamingOperator {
                         ? output.projectPaddedPairs(probeRows, buildRows, count)
                         : output.projectPairs(probeRows, buildRows, count));
         return downstream.needsInput();
+    }
+
+    private void releaseMatchCache() {
+        if (matchCache != null) {
+            matchCache.releaseMemory();
+            matchCache = null;
+        }
     }
 
     private Vector createMarks(ProbeFlags flags, int rowCount) {

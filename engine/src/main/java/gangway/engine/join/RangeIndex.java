@@ -96,12 +96,17 @@ final class RangeIndex {
 
     /** Returns whether a row shares its key with enough others, on average over the rows. */
     static boolean isSuitable(int[] keyOffsets) {
+        return estimateRowsPerKey(keyOffsets) >= MIN_ROWS_PER_KEY;
+    }
+
+    /** Returns the number of rows that have a row's key, on average over the rows. */
+    static long estimateRowsPerKey(int[] keyOffsets) {
         long pairCount = 0;
         for (int keyId = 0; keyId + 1 < keyOffsets.length; keyId++) {
             long count = (long) keyOffsets[keyId + 1] - keyOffsets[keyId];
             pairCount += count * count;
         }
-        return pairCount >= (long) MIN_ROWS_PER_KEY * keyOffsets[keyOffsets.length - 1];
+        return pairCount / keyOffsets[keyOffsets.length - 1];
     }
 
     /** Searches for the rows of one probe batch at a time. Confined to one driver. */
@@ -139,6 +144,9 @@ final class RangeIndex {
         /** Returns the first candidate from {@code start}, which is not before the key's first, or {@code end}. */
         int findEntry(int probeRow, int start, int end) {
             long bound = secondBounds[probeRow];
+            if (start < end && secondMaxima[0][start] >= bound) {
+                return start;
+            }
             for (int entry = start, level = 0; entry < end; ) {
                 if (secondMaxima[level][entry >> level] < bound) {
                     entry += 1 << level;

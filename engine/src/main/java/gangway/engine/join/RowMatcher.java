@@ -49,9 +49,7 @@ final class RowMatcher {
         this.driver = driver;
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
-        finder = probeKeyColumns.length == 1 && !table.hasDenseKey
-                ? new DictionaryFinder(new RunFinder(table.createFinder(), layout.probeTypes.get(probeKeyColumns[0])))
-                : table.createFinder();
+        finder = createFinder(layout, table);
         rangeFinder = table.createRangeFinder();
         periodFinder = table.createPeriodFinder();
         Expression condition = periodFinder != null && layout.residualConjunctCount == 2 ? null : layout.residual;
@@ -64,6 +62,14 @@ final class RowMatcher {
         }
         residual = condition == null ? null : Filter.compile(condition, driver.context());
         residualInput = new JoinProjection(layout, table, columns);
+    }
+
+    static KeyFinder createFinder(JoinLayout layout, JoinTable table) {
+        return table.keys.size() == 1 && !table.hasDenseKey
+                ? new DictionaryFinder(new RunFinder(
+                        table.createFinder(),
+                        layout.probeTypes.get(table.keys.getFirst().probeColumn())))
+                : table.createFinder();
     }
 
     /**

@@ -186,7 +186,9 @@ final class JoinGraph {
     Set<ColumnReference> findJoinColumns(long set) {
         Set<ColumnReference> columns = new LinkedHashSet<>();
         inputByColumn.forEach((column, input) -> {
-            if (contains(set, input) && !contains(set, usersByColumn.getOrDefault(column, 0L))) {
+            long users = usersByColumn.getOrDefault(column, 0L);
+            // Even a predicate on an attached input alone applies only at or after its join.
+            if (contains(set, input) && (isAttachedInput(set) ? users != 0 : !contains(set, users))) {
                 columns.add(column);
             }
         });

@@ -37,9 +37,10 @@ import java.util.function.UnaryOperator;
 final class SemiJoinReducer {
 
     /** The work that each operator is taken to spend on a row, and that of testing a row against the keys. */
-    private static final double SHUFFLED_ROW_WORK = 20;
+    private static final double JOINED_ROW_WORK = 10;
 
-    private static final double GROUPED_ROW_WORK = 10;
+    private static final double SHUFFLED_ROW_WORK = 15;
+    private static final double GROUPED_ROW_WORK = 15;
     private static final double SORTED_ROW_WORK = 50;
     private static final double TESTED_ROW_WORK = 2;
 
@@ -108,7 +109,7 @@ final class SemiJoinReducer {
                 .flatMap(source -> findKeys(source, input, ownConjuncts).stream())
                 .toList();
         // The small side of an inner join is broadcast, and then filters the scan by itself.
-        return reduceNode(input.node(), keys, joinType == JoinType.INNER ? 0 : SHUFFLED_ROW_WORK, !joinType.hasMark());
+        return reduceNode(input.node(), keys, joinType == JoinType.INNER ? 0 : JOINED_ROW_WORK, !joinType.hasMark());
     }
 
     /** The equality of a node's {@code field} with the {@code sourceField} of {@code source}. */
@@ -200,11 +201,14 @@ final class SemiJoinReducer {
         }
         ScanEstimate scan = node instanceof QueryNode.Extend ? null : ScanEstimate.findEstimate(node, context);
         if (scan != null) {
-            Key best = Collections.max(keys, Comparator.comparingDouble(key -> key.estimateSavedWork(scan, rowWork)));
             boolean staysInPlace = scan.isPartitionedBy(Lists.transform(keys, Key::field));
-            return best.estimateSavedWork(scan, rowWork) <= 0 || (hasRuntimeFilter && staysInPlace)
-                    ? node
-                    : best.addSemiJoin(node, context);
+            if (rowWork == 0 || (hasRuntimeFilter && staysInPlace)) {
+                return node;
+            }
+            double savedRowWork = rowWork + (staysInPlace ? 0 : SHUFFLED_ROW_WORK);
+            Key best =
+                    Collections.max(keys, Comparator.comparingDouble(key -> key.estimateSavedWork(scan, savedRowWork)));
+            return best.estimateSavedWork(scan, savedRowWork) > 0 ? best.addSemiJoin(node, context) : node;
         }
         return switch (node) {
             // A union of one branch holds the keys of a source. Restricting those in turn might never end.

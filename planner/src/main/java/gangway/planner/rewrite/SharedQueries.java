@@ -20,6 +20,7 @@ import gangway.sql.algebra.QueryNode.Shared;
 import gangway.sql.algebra.QueryNode.SharedScan;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.algebra.Repeatability;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -141,18 +142,26 @@ final class SharedQueries {
         }
     }
 
-    /** Returns the ids of the columns that a join of {@code tree} compares with a column of a filtered scan. */
+    /** Returns the ids of the columns that a join of {@code tree} compares with a column of a filtered scan, directly or through other joins. */
     private static BitSet findJoinedWithFilteredScan(QueryNode tree) {
         BitSet filteredIds = new BitSet();
-        BitSet joinedIds = new BitSet();
+        List<BitSet> conjunctIds = new ArrayList<>();
         for (QueryNode node : QueryNodes.listNodes(tree).reversed()) {
             if (node instanceof Filter(QueryNode.Scan scan, Expression _)) {
                 filteredIds.or(QueryNodes.getOutputIds(scan));
             } else if (node instanceof QueryNode.Join join) {
                 Expressions.splitConjuncts(join.condition()).stream()
                         .map(Expressions::getColumnIndexes)
-                        .filter(filteredIds::intersects)
-                        .forEach(joinedIds::or);
+                        .forEach(conjunctIds::add);
+            }
+        }
+        BitSet joinedIds = new BitSet();
+        for (int previousCount = -1; joinedIds.cardinality() > previousCount; ) {
+            previousCount = joinedIds.cardinality();
+            for (BitSet ids : conjunctIds) {
+                if (ids.intersects(filteredIds) || ids.intersects(joinedIds)) {
+                    joinedIds.or(ids);
+                }
             }
         }
         return joinedIds;
