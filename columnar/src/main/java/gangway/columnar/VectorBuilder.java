@@ -352,8 +352,10 @@ public final class VectorBuilder {
         for (int index = offset; index < offset + count; index++) {
             end += sourceOffsets[selection[index] + 1] - sourceOffsets[selection[index]];
         }
-        // A selection can repeat a row, so the result is not bounded by the source.
-        LargeValues.announceSize(end - offsets[rowCount]);
+        // A selection that repeats a row can outgrow its source. An operator counts a copy of many batches itself.
+        if (end - offsets[rowCount] > source.bytes().length && count <= Batch.MAX_ROW_COUNT) {
+            LargeValues.announceSize(end - offsets[rowCount]);
+        }
         reserveBytes(Math.toIntExact(end));
         CopyLoops.appendRows(source.bytes(), sourceOffsets, selection, offset, count, bytes, offsets, rowCount);
     }

@@ -4,13 +4,16 @@ import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.FloatKeys;
+import gangway.columnar.Gatherer;
 import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
@@ -23,39 +26,58 @@ import gangway.storage.Chunk.Encoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the encoding of one column of a row group, and writes its blocks and metadata. */
+/**
+ * Chooses the encoding of each column of one row group, and writes its blocks and metadata. Rows are brought into their
+ * stored order one block at a time, so that the copy stays in the CPU cache.
+ */
 final class ChunkEncoder {
     private static final int MAX_BOUND_BYTES = 40;
     private static final int MIN_INDEXED_ROW_COUNT = 1024;
 
-    private final ExtentWriter writer;
-    private final IntegerBlockEncoder blockEncoder;
-
-    ChunkEncoder(ExtentWriter writer) {
-        this.writer = writer;
-        blockEncoder = new IntegerBlockEncoder(writer);
+    /** Writes the integers of {@code count} stored rows from {@code startRow} on to the start of {@code target}. */
+    private interface BlockSource {
+        void readBlock(int startRow, int count, long[] target);
     }
 
-    /** Returns the extent of the chunk's metadata. */
-    Extent writeChunk(VectorBuilder column, boolean isKey) {
-        int rowCount = column.getRowCount();
-        Chunk chunk = switch (column.build()) {
-            case LongVector longs -> writeIntegers(Encoding.INTEGER, longs, rowCount);
-            case DoubleVector doubles -> writeFloats(doubles, rowCount);
-            case TextVector text -> writeText(text, rowCount);
-            case DecimalVector decimals -> writeDecimals(column.getType(), decimals, rowCount);
-            case IntervalVector _, ObjectVector _ -> writeBoxed(column.getType(), column.build(), rowCount);
-            case DictionaryVector _ -> throw new AssertionError("VectorBuilder does not build a DictionaryVector");
+    private final ExtentWriter writer;
+    private final IntegerBlockEncoder blockEncoder;
+    private final int[] order;
+    private final int rowCount;
+    private final long[] blockValues;
+    private final boolean[] blockNulls;
+    private final VectorBuilder blockText = new VectorBuilder(DataType.TEXT);
+
+    /** {@code order} has the index in the vectors of each of the {@code rowCount} stored rows. */
+    ChunkEncoder(ExtentWriter writer, int[] order, int rowCount) {
+        this.writer = writer;
+        this.order = order;
+        this.rowCount = rowCount;
+        blockEncoder = new IntegerBlockEncoder(writer);
+        blockValues = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
+        blockNulls = new boolean[blockValues.length];
+    }
+
+    /** Writes the vector of a {@link ChunkBuffer}, and returns the extent of the chunk's metadata. */
+    Extent writeChunk(DataType type, Vector values, boolean isKey) {
+        Chunk chunk = switch (values) {
+            case LongVector longs -> writeIntegers(Encoding.INTEGER, longs);
+            case DoubleVector doubles -> writeFloats(doubles);
+            case TextVector text -> writeVariableLength(Encoding.TEXT, text);
+            case DictionaryVector encoded -> writeCodes(encoded);
+            case DecimalVector decimals -> writeDecimals(type, decimals);
+            case IntervalVector _, ObjectVector _ -> writeBoxed(type, values);
         };
-        if (needsIndex(chunk, rowCount, isKey)) {
-            chunk = chunk.withIndex(ValueIndex.writeIndex(writer, column.getType(), column.build(), rowCount));
+        if (needsIndex(chunk, isKey)) {
+            chunk = chunk.withIndex(ValueIndex.writeIndex(writer, type, values, order, rowCount));
         }
         return writer.writeMetadata(chunk::writeTo);
     }
 
     /** Short text with many distinct values is likely to be an identifier, whose zone maps exclude nothing. */
-    private static boolean needsIndex(Chunk chunk, int rowCount, boolean isKey) {
+    private boolean needsIndex(Chunk chunk, boolean isKey) {
         boolean isIdentifier =
                 chunk.encoding() == Encoding.TEXT && chunk.maximum() > 0 && chunk.maximum() <= MAX_BOUND_BYTES;
         boolean hasSelectiveZoneMaps =
@@ -63,99 +85,34 @@ final class ChunkEncoder {
         return (isKey || isIdentifier) && rowCount >= MIN_INDEXED_ROW_COUNT && !hasSelectiveZoneMaps;
     }
 
-    private Chunk writeFloats(DoubleVector doubles, int rowCount) {
-        long[] keys = new long[rowCount];
-        Arrays.setAll(keys, rowIndex -> FloatKeys.toKey(doubles.values()[rowIndex]));
-        return writeIntegers(Encoding.FLOAT, new LongVector(keys, doubles.nulls()), rowCount);
+    private Chunk writeFloats(DoubleVector doubles) {
+        double[] values = doubles.values();
+        List<IntegerBlock> blocks = writeBlocks(doubles.nulls(), (startRow, count, keys) -> {
+            for (int index = 0; index < count; index++) {
+                keys[index] = FloatKeys.toKey(values[order[startRow + index]]);
+            }
+        });
+        return Chunk.create(rowCount, Encoding.FLOAT, blocks, List.of(), null);
     }
 
-    private Chunk writeDecimals(DataType type, DecimalVector decimals, int rowCount) {
+    private Chunk writeDecimals(DataType type, DecimalVector decimals) {
         long[] scales = DecimalCodec.getScales(decimals, rowCount);
         LongVector values = DecimalCodec.encodeValues(decimals, rowCount, (int) Longs.max(scales));
         return values == null
-                ? writeBoxed(type, decimals, rowCount)
-                : writeIntegers(Encoding.DECIMAL, values, rowCount)
-                        .withScales(writeIntegers(Encoding.INTEGER, new LongVector(scales, null), rowCount));
+                ? writeBoxed(type, decimals)
+                : writeIntegers(Encoding.DECIMAL, values)
+                        .withScales(writeIntegers(Encoding.INTEGER, new LongVector(scales, null)));
     }
 
-    private Chunk writeIntegers(Encoding encoding, LongVector integers, int rowCount) {
-        return Chunk.create(rowCount, encoding, writeBlocks(integers, rowCount), List.of(), null);
+    private Chunk writeIntegers(Encoding encoding, LongVector integers) {
+        List<IntegerBlock> blocks = writeBlocks(
+                integers.nulls(),
+                (startRow, count, target) ->
+                        Gatherer.gatherLongs(integers.values(), order, startRow, count, target, 0));
+        return Chunk.create(rowCount, encoding, blocks, List.of(), null);
     }
 
-    private Chunk writeBoxed(DataType type, Vector values, int rowCount) {
-        return writeVariableLength(Encoding.BOXED, serializeValues(type, values, rowCount), rowCount);
-    }
-
-    private Chunk writeText(TextVector text, int rowCount) {
-        long[] codes = new long[rowCount];
-        Dictionary dictionary = DictionaryEncoder.encodeText(text, rowCount, codes);
-        if (dictionary == null) {
-            return writeVariableLength(Encoding.TEXT, removeBytesOfNulls(text, rowCount), rowCount);
-        }
-        List<IntegerBlock> blocks = writeBlocks(new LongVector(codes, text.nulls()), rowCount);
-        return Chunk.create(rowCount, Encoding.DICTIONARY, blocks, List.of(), dictionary);
-    }
-
-    /** A NULL row of a vector may have any bytes, but a payload has no length for it, so it must have none there. */
-    private static TextVector removeBytesOfNulls(TextVector text, int rowCount) {
-        if (text.nulls() == null) {
-            return text;
-        }
-        VectorBuilder copy = new VectorBuilder(DataType.TEXT);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            copy.appendRow(text, rowIndex);
-        }
-        return (TextVector) copy.build();
-    }
-
-    private Chunk writeVariableLength(Encoding encoding, TextVector values, int rowCount) {
-        long[] lengths = new long[rowCount];
-        Arrays.setAll(lengths, values::getLength);
-        List<IntegerBlock> blocks = writeBlocks(new LongVector(lengths, values.nulls()), rowCount);
-        List<Payload> payloads = new ArrayList<>();
-        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
-            payloads.add(writePayload(values, startRow, Math.min(rowCount, startRow + BLOCK_ROW_COUNT)));
-        }
-        return Chunk.create(rowCount, encoding, blocks, payloads, null);
-    }
-
-    private List<IntegerBlock> writeBlocks(LongVector integers, int rowCount) {
-        List<IntegerBlock> blocks = new ArrayList<>();
-        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
-            blocks.add(blockEncoder.writeBlock(integers, startRow, Math.min(rowCount, startRow + BLOCK_ROW_COUNT)));
-        }
-        return blocks;
-    }
-
-    private Payload writePayload(TextVector values, int startRow, int endRow) {
-        int leastRow = startRow;
-        int greatestRow = startRow;
-        for (int rowIndex = startRow + 1; rowIndex < endRow; rowIndex++) {
-            if (values.isNull(rowIndex)) {
-                continue;
-            }
-            if (values.isNull(leastRow) || values.compareRows(rowIndex, leastRow) < 0) {
-                leastRow = rowIndex;
-            }
-            if (values.isNull(greatestRow) || values.compareRows(rowIndex, greatestRow) > 0) {
-                greatestRow = rowIndex;
-            }
-        }
-        byte[] upperBound = copyPrefix(values, greatestRow);
-        if (upperBound.length < values.getLength(greatestRow)) {
-            upperBound[upperBound.length - 1] = (byte) 0xFF; // Exceeds every byte of UTF-8.
-        }
-        int[] offsets = values.offsets();
-        Extent extent = writer.writeBytes(values.bytes(), offsets[startRow], offsets[endRow] - offsets[startRow]);
-        return new Payload(extent, copyPrefix(values, leastRow), upperBound);
-    }
-
-    private static byte[] copyPrefix(TextVector values, int rowIndex) {
-        int start = values.offsets()[rowIndex];
-        return Arrays.copyOfRange(values.bytes(), start, start + Math.min(MAX_BOUND_BYTES, values.getLength(rowIndex)));
-    }
-
-    private static TextVector serializeValues(DataType type, Vector objects, int rowCount) {
+    private Chunk writeBoxed(DataType type, Vector objects) {
         VectorBuilder serialized = new VectorBuilder(DataType.TEXT);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (objects.isNull(rowIndex)) {
@@ -167,6 +124,112 @@ final class ChunkEncoder {
                 serialized.appendText(bytes, 0, bytes.length);
             }
         }
-        return (TextVector) serialized.build();
+        return writeVariableLength(Encoding.BOXED, (TextVector) serialized.build());
+    }
+
+    /** A stored dictionary is sorted. */
+    private Chunk writeCodes(DictionaryVector encoded) {
+        VectorBuilder strings = new VectorBuilder(DataType.TEXT);
+        if (!DictionaryBuilder.isWorthwhile(encoded.dictionary(), rowCount)) {
+            strings.appendRange(encoded, 0, rowCount);
+            return writeVariableLength(Encoding.TEXT, (TextVector) strings.build());
+        }
+        TextVector entries = encoded.dictionary().getEntries();
+        int[] sortedCodes = IntStream.range(0, encoded.dictionary().getSize()).toArray();
+        Ints.asList(sortedCodes).sort((left, right) -> compareRows(entries, left, right));
+        strings.appendSelected(entries, sortedCodes, 0, sortedCodes.length);
+        int[] ranks = new int[sortedCodes.length];
+        for (int rank = 0; rank < ranks.length; rank++) {
+            ranks[sortedCodes[rank]] = rank;
+        }
+        int[] codes = encoded.codes();
+        List<IntegerBlock> blocks = writeBlocks(encoded.nulls(), (startRow, count, target) -> {
+            for (int index = 0; index < count; index++) {
+                target[index] = ranks[codes[order[startRow + index]]];
+            }
+        });
+        return Chunk.create(
+                rowCount,
+                Encoding.DICTIONARY,
+                blocks,
+                List.of(),
+                new Dictionary((TextVector) strings.build(), ranks.length));
+    }
+
+    private Chunk writeVariableLength(Encoding encoding, TextVector values) {
+        List<IntegerBlock> blocks = writeBlocks(values.nulls(), (startRow, count, lengths) -> {
+            for (int index = 0; index < count; index++) {
+                lengths[index] = values.getLength(order[startRow + index]);
+            }
+        });
+        List<Payload> payloads = new ArrayList<>();
+        int[] selection = new int[blockValues.length];
+        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
+            payloads.add(writePayload(values, selection, selectValues(values.nulls(), startRow, selection)));
+        }
+        return Chunk.create(rowCount, encoding, blocks, payloads, null);
+    }
+
+    private List<IntegerBlock> writeBlocks(boolean @Nullable [] nulls, BlockSource source) {
+        List<IntegerBlock> blocks = new ArrayList<>();
+        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
+            int count = Math.min(BLOCK_ROW_COUNT, rowCount - startRow);
+            source.readBlock(startRow, count, blockValues);
+            if (nulls != null) {
+                Gatherer.gatherFlags(nulls, order, startRow, count, blockNulls, 0);
+            }
+            blocks.add(blockEncoder.writeBlock(blockValues, nulls == null ? null : blockNulls, count));
+        }
+        return blocks;
+    }
+
+    /** Selects a block's rows other than NULLs. Those may have any bytes in a vector, but must have none in a payload. */
+    private int selectValues(boolean @Nullable [] nulls, int startRow, int[] selection) {
+        int count = 0;
+        for (int rowIndex = startRow; rowIndex < Math.min(rowCount, startRow + BLOCK_ROW_COUNT); rowIndex++) {
+            selection[count] = order[rowIndex];
+            count += nulls != null && nulls[order[rowIndex]] ? 0 : 1;
+        }
+        return count;
+    }
+
+    private Payload writePayload(TextVector values, int[] selection, int count) {
+        blockText.clear();
+        blockText.appendSelected(values.withNulls(null), selection, 0, count);
+        if (count == 0) {
+            blockText.appendValue("");
+        }
+        TextVector text = (TextVector) blockText.build();
+        int leastRow = 0;
+        int greatestRow = 0;
+        for (int rowIndex = 1; rowIndex < count; rowIndex++) {
+            if (compareRows(text, rowIndex, greatestRow) > 0) {
+                greatestRow = rowIndex;
+            } else if (compareRows(text, rowIndex, leastRow) < 0) {
+                leastRow = rowIndex;
+            }
+        }
+        byte[] upperBound = copyPrefix(text, greatestRow);
+        if (upperBound.length < text.getLength(greatestRow)) {
+            upperBound[upperBound.length - 1] = (byte) 0xFF; // Exceeds every byte of UTF-8.
+        }
+        return new Payload(
+                writer.writeBytes(text.bytes(), 0, text.offsets()[count]), copyPrefix(text, leastRow), upperBound);
+    }
+
+    private static int compareRows(TextVector text, int leftRow, int rightRow) {
+        int[] offsets = text.offsets();
+        return ByteWords.compareRanges(
+                text.bytes(),
+                offsets[leftRow],
+                text.getLength(leftRow),
+                text.bytes(),
+                offsets[rightRow],
+                text.getLength(rightRow));
+    }
+
+    private static byte[] copyPrefix(TextVector values, int rowIndex) {
+        int start = values.offsets()[rowIndex];
+        return Arrays.copyOfRange(values.bytes(), start, start + Math.min(MAX_BOUND_BYTES, values.getLength(rowIndex)));
     }
 }

@@ -2,12 +2,12 @@ package gangway.storage;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Lays out a segment's extents one after another, and emits the bytes in pieces of bounded size. */
@@ -19,7 +19,8 @@ final class ExtentWriter {
     }
 
     private final Consumer<byte[]> output;
-    private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
+    private byte[] piece = {};
+    private int pieceLength;
     private long byteCount;
 
     ExtentWriter(Consumer<byte[]> output) {
@@ -41,10 +42,15 @@ final class ExtentWriter {
     private Extent writeExtent(byte[] bytes, int offset, int length) {
         Extent extent = new Extent(byteCount, length, Extent.computeChecksum(bytes, offset, length));
         for (int writtenLength = 0; writtenLength < length; ) {
-            int partLength = Math.min(length - writtenLength, PIECE_BYTES - piece.size());
-            piece.write(bytes, offset + writtenLength, partLength);
+            int partLength = Math.min(length - writtenLength, PIECE_BYTES - pieceLength);
+            if (piece.length < pieceLength + partLength) {
+                // Only a large segment gets whole pieces at once.
+                piece = Arrays.copyOf(piece, (int) Math.min(PIECE_BYTES, 2 * (byteCount + length)));
+            }
+            System.arraycopy(bytes, offset + writtenLength, piece, pieceLength, partLength);
+            pieceLength += partLength;
             writtenLength += partLength;
-            if (piece.size() == PIECE_BYTES) {
+            if (pieceLength == PIECE_BYTES) {
                 flush();
             }
         }
@@ -64,10 +70,15 @@ final class ExtentWriter {
     }
 
     void flush() {
-        if (piece.size() > 0) {
-            output.accept(piece.toByteArray());
-            piece.reset();
+        if (pieceLength > 0) {
+            output.accept(pieceLength == piece.length ? piece : Arrays.copyOf(piece, pieceLength));
+            piece = new byte[0];
+            pieceLength = 0;
         }
+    }
+
+    int getRetainedBytes() {
+        return piece.length;
     }
 
     long getByteCount() {

@@ -2,71 +2,117 @@ package gangway.storage;
 
 import com.google.common.math.LongMath;
 import gangway.columnar.Buffers;
-import gangway.columnar.LongVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the narrowest {@link IntegerBlock} for a run of integers, and writes it. */
 final class IntegerBlockEncoder {
     private final ExtentWriter writer;
-    private long[] distances = {};
+
     private byte[] packed = {};
 
     IntegerBlockEncoder(ExtentWriter writer) {
         this.writer = writer;
     }
 
-    IntegerBlock writeBlock(LongVector vector, int startRow, int endRow) {
-        long[] values = vector.values();
+    /** Writes the first {@code count} of {@code values}, which it overwrites. */
+    IntegerBlock writeBlock(long[] values, boolean @Nullable [] nulls, int count) {
+        int nullCount = nulls == null ? 0 : replaceNulls(values, nulls, count, findAnyValue(values, nulls, count));
+        if (nullCount == count) {
+            return new IntegerBlock(
+                    writer.writeBytes(packed, 0, 0), 0, Long.MAX_VALUE, Long.MIN_VALUE, 1, true, Long.MAX_VALUE);
+        }
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
-        boolean hasNulls = false;
-        for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
-            if (vector.isNull(rowIndex)) {
-                hasNulls = true;
-            } else {
-                minimum = Math.min(minimum, values[rowIndex]);
-                maximum = Math.max(maximum, values[rowIndex]);
-            }
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, values[index]);
+            maximum = Math.max(maximum, values[index]);
         }
-        if (minimum > maximum) {
-            return new IntegerBlock(writer.writeBytes(packed, 0, 0), 0, minimum, maximum, 1, true, minimum);
-        }
-
         // Below 2^62, neither the range nor the NULL marker's distance from the minimum overflows.
         long range = maximum - minimum;
         boolean isRangeSafe = range >>> 62 == 0;
-        long step = isRangeSafe && range > 0xFF ? findCommonStep(vector, startRow, endRow, minimum) : 1;
+        long step = isRangeSafe && range > 0xFF ? findCommonStep(values, count, minimum, range) : 1;
         if (range / step >= Integer.MAX_VALUE) {
             step = 1;
         }
-        int bitWidth = isRangeSafe ? BitStream.getBitWidth(range / step + (hasNulls ? 1 : 0)) : Long.SIZE;
-        long nullMarker = range == -1 ? findUnusedValue(values, startRow, endRow) : maximum + step;
-
-        int rowCount = endRow - startRow;
-        distances = Buffers.ensureCapacity(distances, rowCount);
-        for (int index = 0; index < rowCount; index++) {
-            long difference = (vector.isNull(startRow + index) ? nullMarker : values[startRow + index]) - minimum;
-            distances[index] = step == 1 ? difference : difference / step;
+        int bitWidth = isRangeSafe ? BitStream.getBitWidth(range / step + (nullCount > 0 ? 1 : 0)) : Long.SIZE;
+        long nullMarker = range == -1 ? findUnusedValue(values, count) : maximum + step;
+        if (nulls != null && nullCount > 0) {
+            var _ = replaceNulls(values, nulls, count, nullMarker);
         }
-        packed = Buffers.ensureCapacity(packed, (rowCount + 1) * Long.BYTES);
-        Extent extent = writer.writeBytes(packed, 0, BitStream.packValues(distances, rowCount, bitWidth, packed));
-        return new IntegerBlock(extent, bitWidth, minimum, maximum, step, hasNulls, nullMarker);
+        convertToDistances(values, count, minimum, step);
+        packed = Buffers.ensureCapacity(packed, (count + 1) * Long.BYTES);
+        Extent extent = writer.writeBytes(packed, 0, BitStream.packValues(values, count, bitWidth, packed));
+        return new IntegerBlock(extent, bitWidth, minimum, maximum, step, nullCount > 0, nullMarker);
+    }
+
+    private static long findAnyValue(long[] values, boolean[] nulls, int count) {
+        int index = 0;
+        while (index < count - 1 && nulls[index]) {
+            index++;
+        }
+        return values[index];
+    }
+
+    /** Returns the number of NULLs. */
+    private static int replaceNulls(long[] values, boolean[] nulls, int count, long replacement) {
+        int nullCount = 0;
+        for (int index = 0; index < count; index++) {
+            int isNull = nulls[index] ? 1 : 0;
+            values[index] ^= (values[index] ^ replacement) & -isNull;
+            nullCount += isNull;
+        }
+        return nullCount;
+    }
+
+    private static void convertToDistances(long[] values, int count, long minimum, long step) {
+        int shift = Long.numberOfTrailingZeros(step);
+        long inverse = invertOddPart(step);
+        for (int index = 0; index < count; index++) {
+            values[index] = ((values[index] - minimum) >>> shift) * inverse;
+        }
     }
 
     /** Returns the greatest common divisor of the differences: 1,000,000 for timestamps in whole seconds. */
-    private static long findCommonStep(LongVector vector, int startRow, int endRow, long minimum) {
-        long step = 0;
-        for (int rowIndex = startRow; rowIndex < endRow && step != 1; rowIndex++) {
-            long difference = vector.values()[rowIndex] - minimum;
-            if (!vector.isNull(rowIndex) && (step == 0 || difference % step != 0)) {
-                step = LongMath.gcd(step, difference);
+    private static long findCommonStep(long[] values, int count, long minimum, long range) {
+        long step = range;
+        int index = 0;
+        while (step != 1) {
+            index = findNonMultiple(values, index, count, minimum, step);
+            if (index == count) {
+                break;
             }
+            step = LongMath.gcd(step, values[index] - minimum);
         }
         return step;
     }
 
-    private static long findUnusedValue(long[] values, int startRow, int endRow) {
-        long[] sortedValues = Arrays.stream(values, startRow, endRow).sorted().toArray();
+    /** The multiplication permutes all 64-bit integers, and maps exactly the multiples of {@code step} to their quotients. */
+    private static int findNonMultiple(long[] values, int startIndex, int count, long minimum, long step) {
+        int shift = Long.numberOfTrailingZeros(step);
+        long inverse = invertOddPart(step);
+        long maxQuotient = Long.divideUnsigned(-1, step);
+        int index = startIndex;
+        while (index < count
+                && Long.compareUnsigned(Long.rotateRight((values[index] - minimum) * inverse, shift), maxQuotient)
+                        <= 0) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the inverse modulo 2^64 of the odd part of {@code step}. Each Newton iteration doubles the correct bits. */
+    private static long invertOddPart(long step) {
+        long odd = step >>> Long.numberOfTrailingZeros(step);
+        long inverse = odd;
+        while (odd * inverse != 1) {
+            inverse *= 2 - odd * inverse;
+        }
+        return inverse;
+    }
+
+    private static long findUnusedValue(long[] values, int count) {
+        long[] sortedValues = Arrays.stream(values, 0, count).sorted().toArray();
         long candidate = 0;
         while (Arrays.binarySearch(sortedValues, candidate) >= 0) {
             candidate++;

@@ -41,6 +41,10 @@ public final class PendingSegment implements AutoCloseable {
         output.write(bytes);
     }
 
+    public int getBufferedByteCount() {
+        return bufferedBytes.length;
+    }
+
     /**
      * Ends this segment and returns it for {@link SegmentStore#storeSegments}, if it is in memory and has at most {@code
      * maxBytes}. Otherwise returns null.

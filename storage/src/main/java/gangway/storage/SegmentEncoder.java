@@ -5,12 +5,12 @@ import gangway.columnar.RowIdSet;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
-import gangway.columnar.VectorBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -20,6 +20,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SegmentEncoder {
     private static final int MAX_ROW_GROUP_ROW_COUNT = RowGroup.MAX_BLOCK_COUNT * RowGroup.BLOCK_ROW_COUNT;
     private static final long MAX_ROW_GROUP_BYTES = 32L << 20;
+    private static final int[] ARRIVAL_ORDER =
+            IntStream.range(0, MAX_ROW_GROUP_ROW_COUNT).toArray();
+    private static final long FOOTER_BYTES_PER_CHUNK = 80;
 
     private final SegmentId id;
     private final List<StoredColumn> columns;
@@ -27,7 +30,7 @@ public final class SegmentEncoder {
     private final ExtentWriter writer;
     private final List<SegmentFooter.RowGroupEntry> rowGroups = new ArrayList<>();
     private final Map<Long, RoaringBitmap> deletionsByWriteId = new TreeMap<>();
-    private final List<VectorBuilder> builders = new ArrayList<>();
+    private final List<ChunkBuffer> buffers = new ArrayList<>();
     private int bufferedRowCount;
     private long rowCount;
 
@@ -53,12 +56,12 @@ public final class SegmentEncoder {
                     "Use more shards, or split the statement.");
         }
         for (int startRow = 0; startRow < selectedCount; ) {
-            if (builders.isEmpty()) {
-                columns.forEach(column -> builders.add(new VectorBuilder(column.type())));
+            if (buffers.isEmpty()) {
+                columns.forEach(column -> buffers.add(new ChunkBuffer(column.type())));
             }
             int count = Math.min(selectedCount - startRow, MAX_ROW_GROUP_ROW_COUNT - bufferedRowCount);
-            for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                builders.get(columnIndex)
+            for (int columnIndex = 0; columnIndex < buffers.size(); columnIndex++) {
+                buffers.get(columnIndex)
                         .appendSelected(batch.getColumn(columnIndex), selection, offset + startRow, count);
             }
             startRow += count;
@@ -85,11 +88,16 @@ public final class SegmentEncoder {
 
     /** Returns the size of the row buffers, which {@link #flushRowGroup} frees. */
     public long getRetainedBytes() {
-        long retainedBytes = 0;
-        for (VectorBuilder builder : builders) {
-            retainedBytes += builder.getRetainedBytes();
+        long retainedBytes = writer.getRetainedBytes();
+        for (ChunkBuffer buffer : buffers) {
+            retainedBytes += buffer.getRetainedBytes();
         }
         return retainedBytes;
+    }
+
+    /** Returns the memory that the finished row groups hold until the segment ends. */
+    public long getFooterBytes() {
+        return FOOTER_BYTES_PER_CHUNK * rowGroups.size() * columns.size();
     }
 
     public long getRowCount() {
@@ -101,34 +109,36 @@ public final class SegmentEncoder {
         if (bufferedRowCount > 0) {
             writeRowGroup();
         }
-        builders.clear();
+        buffers.clear();
+        writer.flush();
     }
 
     /** Emits the remaining bytes, and returns the size of the segment. */
     public long finishSegment() {
-        flushRowGroup();
+        if (bufferedRowCount > 0) {
+            writeRowGroup();
+        }
+        buffers.clear();
         new SegmentFooter(SegmentFooter.FORMAT_VERSION, id, rowGroups, deletionsByWriteId).writeTo(writer);
         writer.flush();
         return writer.getByteCount();
     }
 
     private void writeRowGroup() {
-        ChunkEncoder chunkEncoder = new ChunkEncoder(writer);
-        int[] order = rowOrder.orderRows(new Batch(
-                bufferedRowCount, builders.stream().map(VectorBuilder::build).toArray(Vector[]::new)));
+        Batch rows = new Batch(
+                bufferedRowCount, buffers.stream().map(ChunkBuffer::build).toArray(Vector[]::new));
+        int[] order = rowOrder.orderRows(rows);
+        ChunkEncoder chunkEncoder = new ChunkEncoder(writer, order == null ? ARRIVAL_ORDER : order, bufferedRowCount);
         Map<Integer, Extent> chunks = new TreeMap<>();
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            VectorBuilder values = builders.get(columnIndex);
-            if (order != null) {
-                values = new VectorBuilder(values.getType());
-                values.appendSelected(builders.get(columnIndex).build(), order, 0, bufferedRowCount);
-            }
+            StoredColumn column = columns.get(columnIndex);
             chunks.put(
-                    columns.get(columnIndex).columnId(),
-                    chunkEncoder.writeChunk(values, rowOrder.isKeyColumn(columnIndex)));
+                    column.columnId(),
+                    chunkEncoder.writeChunk(
+                            column.type(), rows.getColumn(columnIndex), rowOrder.isKeyColumn(columnIndex)));
         }
         rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
-        builders.forEach(VectorBuilder::clear);
+        buffers.forEach(ChunkBuffer::clear);
         bufferedRowCount = 0;
     }
 }

@@ -28,6 +28,7 @@ record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greate
     private static final int ROWS_PER_LOOKUP = 128;
 
     private static final int GRANULE_MASK = (1 << 11) - 1;
+    private static final int DIGIT_BITS = 10;
     private static final int ENTRIES_PER_PAGE = Extent.PAGE_BYTES / Integer.BYTES;
 
     /** Returns the least entry for a hash. It takes the lower half, because the upper one selects the shard. */
@@ -35,15 +36,18 @@ record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greate
         return (int) hash & Integer.MAX_VALUE & ~GRANULE_MASK;
     }
 
-    static ValueIndex writeIndex(ExtentWriter writer, DataType type, Vector values, int rowCount) {
+    static ValueIndex writeIndex(ExtentWriter writer, DataType type, Vector values, int[] order, int rowCount) {
         long[] hashes = new long[rowCount];
         KeyHash.hashVector(type, values, rowCount, hashes);
         int[] entries = new int[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            entries[rowIndex] = getFingerprint(hashes[rowIndex]) | (rowIndex / GRANULE_ROW_COUNT);
+            entries[rowIndex] = getFingerprint(hashes[order[rowIndex]]) | (rowIndex / GRANULE_ROW_COUNT);
         }
         int count = removeAdjacentDuplicates(entries, rowCount);
-        Arrays.sort(entries, 0, count);
+        // The entries are already in the order of their granules.
+        int[] partlySorted = new int[count];
+        sortByDigit(entries, partlySorted, count, Integer.bitCount(GRANULE_MASK));
+        sortByDigit(partlySorted, entries, count, Integer.bitCount(GRANULE_MASK) + DIGIT_BITS);
         count = removeAdjacentDuplicates(entries, count);
 
         byte[] bytes = new byte[count * Integer.BYTES];
@@ -104,6 +108,21 @@ record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greate
     private int countPagesUpTo(int entry) {
         int position = Arrays.binarySearch(firstEntries, entry);
         return position < 0 ? ~position : position + 1;
+    }
+
+    /** One stable pass of a radix sort. */
+    private static void sortByDigit(int[] source, int[] target, int count, int shift) {
+        int mask = (1 << DIGIT_BITS) - 1;
+        int[] offsets = new int[mask + 2];
+        for (int index = 0; index < count; index++) {
+            offsets[((source[index] >>> shift) & mask) + 1]++;
+        }
+        for (int digit = 1; digit <= mask; digit++) {
+            offsets[digit] += offsets[digit - 1];
+        }
+        for (int index = 0; index < count; index++) {
+            target[offsets[(source[index] >>> shift) & mask]++] = source[index];
+        }
     }
 
     private static int removeAdjacentDuplicates(int[] entries, int count) {

@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.state.SettingValue;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,7 +63,7 @@ final class Requests {
     }
 
     static JsonNode readJson(InputStream body) throws IOException {
-        byte[] bytes = body.readNBytes(MAX_BODY_BYTES + 1);
+        byte[] bytes = TeamCarriers.callBlocking(() -> body.readNBytes(MAX_BODY_BYTES + 1));
         if (bytes.length > MAX_BODY_BYTES) {
             throw new HttpException(
                     HTTP_ENTITY_TOO_LARGE,

@@ -46,7 +46,8 @@ final class TicketResource {
     }
 
     void submitQuery(HttpExchange exchange, Identity identity) throws IOException {
-        QueryRequest request = SubmissionParser.parseSubmission(exchange.getRequestBody(), identity);
+        QueryRequest request = TeamCarriers.callForTeam(
+                identity::team, () -> SubmissionParser.parseSubmission(exchange.getRequestBody(), identity));
         Ticket ticket;
         try {
             ticket = requireTicket(ClusterReader.awaitReply(queries.submitDetached(request)), identity);

@@ -8,6 +8,8 @@ import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.engine.sort.BatchSorter;
+import gangway.engine.sort.SortBuffers;
+import gangway.engine.vector.Columns;
 import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldTruncation;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the rows of each row group by the table's {@code CLUSTER BY}. Without one, it cuts the group into runs of
  * consecutive times and sorts each run by the distribution key, so that filters on either read few rows.
  */
-record RowClustering(TableDefinition table, Runnable checkpoint) implements RowOrder {
+record RowClustering(TableDefinition table, SortBuffers buffers, Runnable checkpoint) implements RowOrder {
     private static final int RUN_COUNT = 8;
     /** The earliest rows, one in this many, form a run of their own, so that late arrivals widen only its time range. */
     private static final int EARLY_RUN_DIVISOR = 32;
@@ -44,7 +46,7 @@ record RowClustering(TableDefinition table, Runnable checkpoint) implements RowO
         if (table.clusterKeys().isEmpty() && (keys.isEmpty() || rows.rowCount() < MIN_SORTED_ROW_COUNT)) {
             return null;
         }
-        int[] order = IntStream.range(0, rows.rowCount()).toArray();
+        int[] order = Columns.createRange(0, rows.rowCount());
         if (!table.clusterKeys().isEmpty()) {
             sortRows(
                     table.clusterKeys().stream()
@@ -117,15 +119,17 @@ record RowClustering(TableDefinition table, Runnable checkpoint) implements RowO
 
     /** Sorts the row indexes in {@code order}, and keeps the order of ties. */
     private void sortRows(List<Column> keys, int[] order) {
-        BatchSorter.sortRows(
-                Lists.transform(keys, Column::type),
-                IntStream.range(0, keys.size())
+        new BatchSorter(
+                        Lists.transform(keys, Column::type),
+                        new Batch(
+                                order.length, keys.stream().map(Column::values).toArray(Vector[]::new)),
+                        order,
+                        order.length,
+                        buffers,
+                        checkpoint)
+                .sortByKeys(IntStream.range(0, keys.size())
                         .mapToObj(index -> new SortKey(index, false, false))
-                        .toList(),
-                new Batch(order.length, keys.stream().map(Column::values).toArray(Vector[]::new)),
-                order,
-                order.length,
-                checkpoint);
+                        .toList());
     }
 
     private Column getColumn(Batch rows, int columnIndex) {

@@ -11,21 +11,21 @@ import gangway.storage.StoredColumn;
 import gangway.worker.replica.UnwritableSegmentException;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 
 /** The segment that one write adds to one shard, while it is being encoded. Not thread-safe. */
 final class ShardWriter implements AutoCloseable {
     private final SegmentId id;
     private final PendingSegment file;
     private final SegmentEncoder encoder;
-    private final LongAdder writtenBytes;
+    private final IntConsumer onWritten;
     private long deletedRowCount;
     private long byteCount;
     private boolean ownsFile = true;
 
     ShardWriter(
-            SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder, LongAdder writtenBytes) {
-        this.writtenBytes = writtenBytes;
+            SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder, IntConsumer onWritten) {
+        this.onWritten = onWritten;
         this.id = id;
         file = store.createSegment(id);
         encoder = new SegmentEncoder(id, columns, rowOrder, this::appendBytes);
@@ -37,6 +37,11 @@ final class ShardWriter implements AutoCloseable {
 
     SegmentEncoder getEncoder() {
         return encoder;
+    }
+
+    /** Returns the memory that ending a row group does not free. */
+    long getFixedBytes() {
+        return encoder.getFooterBytes() + file.getBufferedByteCount();
     }
 
     /** Returns false if this write has already deleted the row. */
@@ -73,7 +78,7 @@ final class ShardWriter implements AutoCloseable {
     private void appendBytes(byte[] bytes) {
         try {
             file.appendBytes(bytes);
-            writtenBytes.add(bytes.length);
+            onWritten.accept(bytes.length);
         } catch (IOException exception) {
             throw new UnwritableSegmentException(id, exception);
         }

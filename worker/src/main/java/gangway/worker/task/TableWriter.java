@@ -11,11 +11,11 @@ import gangway.columnar.SqlState;
 import gangway.columnar.StatisticsCollector;
 import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
+import gangway.engine.sort.SortBuffers;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
-import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
 import gangway.storage.ShardVersion;
 import gangway.storage.StoredColumn;
@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +33,8 @@ import java.util.concurrent.atomic.LongAdder;
  * and makes the segments durable on the shards' replicas. Confined to one driver.
  */
 final class TableWriter implements BatchSink, AutoCloseable {
-    private static final long MAX_SCRATCH_BYTES = 24L << 20;
+    private static final long MAX_SCRATCH_BYTES = 8L << 20;
+    private static final long MAX_UNCOUNTED_FIXED_BYTES = 1 << 20;
 
     private final PlanNode.TableWrite node;
     private final QueryContext query;
@@ -43,6 +43,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final boolean isCompaction;
     private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
+    private final Runnable checkpoint;
     private final LongAdder writtenBytes;
     private final MergeKeyCollector mergeKeys;
     private final List<StatisticsCollector> statistics;
@@ -51,6 +52,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final int[] rowOffsetsByShard;
     private final int[] selection = new int[Batch.MAX_ROW_COUNT];
     private long retainedBytes;
+    private long fixedBytes;
+    private long reservedFixedBytes;
     private long reservedBytes;
     private long updatedRowCount;
 
@@ -63,8 +66,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
             Runnable checkpoint) {
         this.writtenBytes = writtenBytes;
         mergeKeys = new MergeKeyCollector(node.table(), query.getPlan().mergeKeyColumnIds());
-        clustering = new RowClustering(node.table(), checkpoint);
+        clustering = new RowClustering(node.table(), new SortBuffers(), checkpoint);
         this.node = node;
+        this.checkpoint = checkpoint;
         this.isCompaction = isCompaction;
         this.query = query;
         this.services = services;
@@ -109,7 +113,6 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
         mergeKeys.addRows(rows);
         insertRows(rows);
-        reserveMemory();
     }
 
     /** Waits until each segment is durable here, and on each replica that is able to store it. */
@@ -138,7 +141,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     /** Deletes the files that were not finished. */
     @Override
     public void close() {
-        query.getMemoryQuota().release(reservedBytes);
+        query.getMemoryQuota().release(reservedBytes + reservedFixedBytes);
         try (Closer closer = Closer.create()) {
             writersByShard.values().forEach(writer -> closer.register(writer::close));
         } catch (IOException exception) {
@@ -197,28 +200,43 @@ final class TableWriter implements BatchSink, AutoCloseable {
         for (int shard = 0; startOffset < rows.rowCount(); shard++) {
             int endOffset = rowOffsetsByShard[shard];
             if (endOffset > startOffset) {
-                SegmentEncoder encoder = getWriter(shard).getEncoder();
-                retainedBytes -= encoder.getRetainedBytes();
-                encoder.appendRows(storedRows, selection, startOffset, endOffset - startOffset);
-                retainedBytes += encoder.getRetainedBytes();
+                ShardWriter writer = getWriter(shard);
+                countMemory(writer, -1);
+                writer.getEncoder().appendRows(storedRows, selection, startOffset, endOffset - startOffset);
+                countMemory(writer, 1);
+                reserveMemory();
             }
             startOffset = endOffset;
         }
     }
 
-    /** Ends the largest row groups early while the quota does not cover the buffered rows. */
+    /** Ends large row groups early while the quota does not cover the buffered rows. */
     private void reserveMemory() {
         while (getRequiredBytes() > reservedBytes
                 && !query.getMemoryQuota().tryReserve(getRequiredBytes() - reservedBytes)) {
-            SegmentEncoder largest = writersByShard.values().stream()
-                    .map(ShardWriter::getEncoder)
-                    .max(Comparator.comparingLong(SegmentEncoder::getRetainedBytes))
-                    .orElseThrow();
-            retainedBytes -= largest.getRetainedBytes();
-            largest.flushRowGroup();
-            retainedBytes += largest.getRetainedBytes();
+
+            long averageBytes = retainedBytes / writersByShard.size();
+            for (ShardWriter writer : writersByShard.values()) {
+                if (writer.getEncoder().getRetainedBytes() >= averageBytes
+                        && getRequiredBytes() > reservedBytes * 3 / 4) {
+                    countMemory(writer, -1);
+                    writer.getEncoder().flushRowGroup();
+                    countMemory(writer, 1);
+                }
+            }
         }
         reservedBytes = Math.max(reservedBytes, getRequiredBytes());
+        long missingBytes = fixedBytes - MAX_UNCOUNTED_FIXED_BYTES - reservedFixedBytes;
+        if (missingBytes > 0) {
+            query.getMemoryQuota().reserve(missingBytes);
+            reservedFixedBytes += missingBytes;
+        }
+        checkpoint.run();
+    }
+
+    private void countMemory(ShardWriter writer, int sign) {
+        retainedBytes += sign * writer.getEncoder().getRetainedBytes();
+        fixedBytes += sign * writer.getFixedBytes();
     }
 
     /** Includes an estimate of the arrays that sorting and encoding one row group take. */
@@ -234,7 +252,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         new SegmentId(node.table().id(), shard, query.getGrant().grantIndex()),
                         storedColumns,
                         clustering,
-                        writtenBytes));
+                        byteCount -> {
+                            writtenBytes.add(byteCount);
+                            checkpoint.run();
+                        }));
     }
 
     private Batch removeShardColumn(Batch rows) {
