@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -61,7 +62,7 @@ record Measure(
                 call.isDistinct() && !ignoresDuplicates,
                 call.filter(),
                 call.orderBy().stream()
-                        .map(key -> new Ordering(key.expression(), key.isDescending(), key.isNullsFirst()))
+                        .map(key -> new Ordering(findEqualArgument(call, key.expression()), key.isDescending(), key.isNullsFirst()))
                         .toList(),
                 call.type());
     }
@@ -149,6 +150,17 @@ record Measure(
 
     Measure withoutDistinct() {
         return new Measure(function, arguments, false, filter, orderBy, type);
+    }
+
+    /** Returns the argument that only relabels {@code key} as text, so that {@code DISTINCT} can remove rows before the sort. */
+    private static Expression findEqualArgument(AggregateComputation call, Expression key) {
+        return Iterables.find(
+                call.arguments(),
+                argument -> argument instanceof Expression.Cast(Expression operand, DataType type, boolean _)
+                        && operand.equals(key)
+                        && key.type().kind() == TypeKind.VARCHAR
+                        && type.equals(DataType.TEXT),
+                key);
     }
 
     private static boolean isColumn(Expression value) {
