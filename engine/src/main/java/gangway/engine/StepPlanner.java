@@ -25,6 +25,7 @@ import gangway.engine.operator.ProjectSetOperator;
 import gangway.engine.operator.TextSharingOperator;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
+import gangway.engine.pipeline.BlockingOperation;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.OperatorMeter;
 import gangway.engine.pipeline.Pipeline;
@@ -50,6 +51,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -169,13 +171,8 @@ final class StepPlanner {
             case PlanNode.Recursion union -> addRecursion(union, consumer);
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
-                SharedWindow sharedWindow = new SharedWindow(window, usedColumnsByWindow.get(window), resources);
-                List<RuntimeFilter> inputFilters = filters;
-                for (PlanNode level = window; level instanceof PlanNode.Window lower; level = lower.input()) {
-                    inputFilters = RuntimeFilter.selectPartitionFilters(inputFilters, lower.partitionColumns());
-                }
-                addNode(sharedWindow.getInput(), inputFilters, _ -> sharedWindow.createCollector());
-                addStep(_ -> sharedWindow.startOutput(consumer));
+                SharedWindow windows = new SharedWindow(window, usedColumnsByWindow.get(window));
+                addKeyedOperation(windows.getInput(), windows.getCommonColumns(), List.of(), output -> windows.createOperation(resources, output), consumer);
             }
             case PlanNode.RankLimit limit -> addRankLimit(limit, filters, consumer);
             case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), sort.offset(), SharedSort.NO_LIMIT, consumer);
@@ -330,26 +327,35 @@ final class StepPlanner {
         GroupedProbeJoin groupedProbe = groupedProbes.remove(node);
         GroupJoin groupJoin = recursion == null && groupedProbe == null ? GroupJoin.tryCreate(node, resources) : null;
 
-        SharedAggregation aggregation = new SharedAggregation(layout, resources);
-        if (groupedProbe != null) {
-            addNode(
-                    node.input(),
-                    inputFilters,
-                    driver -> groupedProbe.createCollector(aggregation::createCollector, driver));
-        } else if (groupJoin == null) {
-            addNode(node.input(), inputFilters, aggregation::createCollector);
-        } else {
-            groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
-            addNode(
-                    node.input(),
-                    inputFilters,
-                    driver -> groupJoin.createCollector(aggregation::createCollector, driver));
-            addStep(_ -> groupJoin.startOutput(consumer));
-            addStep(Step.createSerial(_ -> groupJoin.releaseGroups()));
+        if (groupJoin == null && groupedProbe == null) {
+            addKeyedOperation(node.input(), groupColumns, inputFilters, output -> SharedAggregation.create(layout, resources, output), consumer);
+            return;
         }
-        addStep(_ -> aggregation.finishInput());
-        addStep(driver -> aggregation.startOutput(consumer, driver));
-        addStep(Step.createSerial(_ -> aggregation.releaseInput()));
+        BlockingOperation fallback = SharedAggregation.create(layout, resources, consumer);
+        if (groupJoin == null) {
+ addNode(node.input(), inputFilters, driver -> requireNonNull(groupedProbe).createCollector(fallback.collector(), driver));
+} else {
+groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
+        addNode(node.input(), inputFilters, driver -> groupJoin.createCollector(fallback.collector(), driver));
+        addStep(_ -> groupJoin.startOutput(consumer));
+        addStep(Step.createSerial(_ -> groupJoin.releaseGroups()));
+}
+        fallback.outputSteps().forEach(this::addStep);
+    }
+
+    /** Adds an operation in which rows that differ in {@code keyColumns} do not affect each other. */
+    private void addKeyedOperation(
+            PlanNode input, List<Integer> keyColumns, List<RuntimeFilter> inputFilters,
+            Function<OperatorFactory, BlockingOperation> factory, OperatorFactory consumer) {
+        // A recursion may store its input in another order.
+        List<Integer> adjacentKey = recursion == null ? SegmentedOperator.findAdjacentKey(input, keyColumns) : List.of();
+        if (adjacentKey.isEmpty()) {
+            BlockingOperation operation = factory.apply(consumer);
+            addNode(input, inputFilters, operation.collector());
+            operation.outputSteps().forEach(this::addStep);
+        } else {
+            addNode(input, inputFilters, driver -> new SegmentedOperator(input.getOutputTypes(), adjacentKey, factory, consumer, driver));
+        }
     }
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {

@@ -12,6 +12,24 @@ public final class ComparisonLoops {
 
     private ComparisonLoops() {}
 
+    /** Writes for each of the first {@code count} {@code rows} a number whose sign is its order relative to {@code bound}. */
+    public static void compareRows(byte[] bytes, int[] offsets, int[] rows, int count, byte[] bound, long[] orders) {
+        byte[] padded = Arrays.copyOf(bound, SHORT_RANGE_BYTES);
+        int lastStart = Lanes.getLoopBound(count) == 0 ? -1 : bytes.length - BYTES.length();
+        for (int index = 0; index < count; index++) {
+            int start = offsets[rows[index]];
+            int end = offsets[rows[index] + 1];
+            int mismatch = start > lastStart
+                    ? Long.SIZE
+                    : Long.numberOfTrailingZeros(ByteVector.fromArray(BYTES, bytes, start)
+                            .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, padded, 0))
+                            .toLong());
+            orders[index] = mismatch < Math.min(Long.SIZE, Math.min(end - start, bound.length))
+                    ? Byte.compareUnsigned(bytes[start + mismatch], padded[mismatch])
+                    : Arrays.compareUnsigned(bytes, start, end, bound, 0, bound.length);
+        }
+    }
+
     /**
      * Returns the first position of {@code indexes} from {@code start} that selects different rows from {@code leftRows}
      * and {@code rightRows}, or {@code end}.

@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import com.google.common.primitives.Doubles;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DoubleVector;
@@ -8,7 +9,6 @@ import gangway.columnar.VectorBuilder;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the statistical aggregates of one float x, or of a pair (y, x).
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The state is the count, the sums, and the sums of squared deviations from the mean. The Youngs-Cramer recurrence
  * updates it without the cancellation that a plain sum of squares suffers.
  */
-final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implements MergeableAccumulator {
+final class MomentsAccumulator  implements MergeableAccumulator {
     private static final int COUNT = 0;
     private static final int SUM_X = 1;
     private static final int SQUARES_X = 2;
@@ -37,29 +37,62 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
     private final AggregateFunction function;
     private final int stateLength;
     private final boolean isPair;
+    private final VectorBuilder results;
+
+    /** The state of the group that is being updated, and the state that is merged into it. */
+    private final double[] state = new double[BATCH_SUM_COUNT];
+
+    private final double[] other = new double[BATCH_SUM_COUNT];
+
+    /** Has {@link #stateLength} elements for each group. */
+    private double[] states = {};
+
+    private int groupCount;
     private double[] batchSums = {};
 
     MomentsAccumulator(AggregateCall call) {
-        super(call.resultType());
+        results = new VectorBuilder(call.resultType());
         function = call.function();
         stateLength = call.getStateTypes().size();
         isPair = stateLength > PRODUCTS;
     }
 
     @Override
+    public void growGroups(int newGroupCount) {
+        groupCount = newGroupCount;
+        states = Doubles.ensureCapacity(states, groupCount * stateLength, states.length);
+    }
+
+    @Override
+    public void clear() {
+        Arrays.fill(states, 0, groupCount * stateLength, 0);
+        groupCount = 0;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return (long) Double.BYTES * states.length;
+    }
+
+    @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
-        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) getGroupCount())
+        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) groupCount)
                 || !trySumBatch(groups, arguments, rowCount)) {
-            super.addValues(groups, arguments, rowCount);
+            DoubleVector xs = (DoubleVector) arguments[arguments.length - 1];
+            DoubleVector ys = (DoubleVector) arguments[0];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (!xs.isNull(rowIndex) && !ys.isNull(rowIndex)) {
+                    loadState(groups[rowIndex]);
+                    addRow(xs.values()[rowIndex], ys.values()[rowIndex]);
+                    storeState(groups[rowIndex]);
+                }
+            }
             return;
         }
-        for (int group = 0; group < getGroupCount(); group++) {
-            if (batchSums[group * BATCH_SUM_COUNT + COUNT] > 0) {
-                addState(
-                        group,
-                        removeShifts(
-                                Arrays.copyOfRange(batchSums, group * BATCH_SUM_COUNT, (group + 1) * BATCH_SUM_COUNT)));
-            }
+        for (int group = 0; group < groupCount; group++) {
+            System.arraycopy(batchSums, group * BATCH_SUM_COUNT, other, 0, BATCH_SUM_COUNT);
+            removeShifts(other);
+            addOther(group);
         }
     }
 
@@ -74,7 +107,7 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         }
         double[] xs = xValues.values();
         double[] ys = ((DoubleVector) arguments[0]).values();
-        int sumCount = getGroupCount() * BATCH_SUM_COUNT;
+        int sumCount = groupCount * BATCH_SUM_COUNT;
         batchSums = Buffers.ensureCapacity(batchSums, sumCount);
         double[] sums = batchSums;
         Arrays.fill(sums, 0, sumCount, 0);
@@ -97,53 +130,54 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         return Arrays.stream(sums, 0, sumCount).allMatch(sum -> Double.isFinite(sum * Batch.MAX_ROW_COUNT));
     }
 
-    private static double[] removeShifts(double[] sums) {
+    private static void removeShifts(double[] sums) {
         sums[PRODUCTS] -= sums[SUM_X] * sums[SUM_Y] / sums[COUNT];
         sums[SQUARES_X] -= sums[SUM_X] * sums[SUM_X] / sums[COUNT];
         sums[SQUARES_Y] -= sums[SUM_Y] * sums[SUM_Y] / sums[COUNT];
         sums[SUM_X] += sums[SHIFT_X] * sums[COUNT];
         sums[SUM_Y] += sums[SHIFT_Y] * sums[COUNT];
-        return sums;
-    }
-
-    private void addState(int group, double[] other) {
-        double[] state = getState(group);
-        setState(group, state == null ? other : mergeStates(state, other));
-    }
-
-    @Override
-    double @Nullable [] addRow(double @Nullable [] previous, Vector[] arguments, int rowIndex) {
-        Vector xValues = arguments[arguments.length - 1];
-        if (xValues.isNull(rowIndex) || arguments[0].isNull(rowIndex)) {
-            return previous;
         }
-        double[] state = previous == null ? new double[stateLength] : previous;
+
+    private void loadState(int group) {
+        System.arraycopy(states, group * stateLength, state, 0, stateLength);
+    }
+
+    private void storeState(int group) {
+        System.arraycopy(state, 0, states, group * stateLength, stateLength);
+    }
+
+    private void addOther(int group) {
+        if (other[COUNT] > 0) {
+            loadState(group);
+            if (state[COUNT] == 0) {
+                System.arraycopy(other, 0, state, 0, stateLength);
+            } else {
+                mergeStates();
+            }
+            storeState(group);
+        }
+    }
+
+    private void addRow(double x, double y) {
         double count = ++state[COUNT];
-        double x = getDouble(xValues, rowIndex);
         double deviationX = x * count - addChecked(state, SUM_X, x);
         if (!isPair) {
             addDeviation(state, SQUARES_X, deviationX * deviationX / Math.max(1, count * (count - 1)), deviationX);
-            return state;
-        }
-        double y = getDouble(arguments[0], rowIndex);
+            return; }
         double deviationY = y * count - addChecked(state, SUM_Y, y);
         double weight = 1 / Math.max(1, count * (count - 1));
         addDeviation(state, SQUARES_X, deviationX * deviationX * weight, deviationX);
         addDeviation(state, SQUARES_Y, deviationY * deviationY * weight, deviationY);
         addDeviation(state, PRODUCTS, deviationX * deviationY * weight, deviationX + deviationY);
-        return state;
-    }
+        }
 
     @Override
-    public void addStates(int[] groups, Vector[] states, int rowCount) {
+    public void addStates(int[] groups, Vector[] columns, int rowCount) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            double[] other = new double[stateLength];
             for (int index = 0; index < stateLength; index++) {
-                other[index] = getDouble(states[index], rowIndex);
+                other[index] = ((DoubleVector) columns[index]).values()[rowIndex];
             }
-            if (other[COUNT] > 0) {
-                addState(groups[rowIndex], other);
-            }
+            addOther(groups[rowIndex]);
         }
     }
 
@@ -153,8 +187,7 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         for (int index = 0; index < stateLength; index++) {
             double[] values = new double[count];
             for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-                double[] state = getState(startGroup + rowIndex);
-                values[rowIndex] = state == null ? 0 : state[index];
+                values[rowIndex] = states[(startGroup + rowIndex) * stateLength + index];
             }
             columns[index] = new DoubleVector(values, null);
         }
@@ -162,12 +195,20 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
     }
 
     @Override
-    void appendEmptyResult(VectorBuilder results) {
-        results.appendValue(function == AggregateFunction.REGR_COUNT ? 0L : null);
+    public Vector getResults(int startGroup, int count) {
+        results.clear();
+        for (int group = startGroup; group < startGroup + count; group++) {
+            loadState(group);
+            if (state[COUNT] == 0) {
+                results.appendValue(function == AggregateFunction.REGR_COUNT ? 0L : null);
+            } else {
+                appendResult();
+            }
+        }
+        return results.build();
     }
 
-    @Override
-    void appendResult(double[] state, VectorBuilder results) {
+    private void appendResult() {
         double count = state[COUNT];
         double squaresX = state[SQUARES_X];
         Object result = switch (function) {
@@ -196,7 +237,7 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         results.appendValue(result);
     }
 
-    private double[] mergeStates(double[] state, double[] other) {
+    private void mergeStates() {
         double weight = state[COUNT] * other[COUNT] / (state[COUNT] + other[COUNT]);
         double deviationX = state[SUM_X] / state[COUNT] - other[SUM_X] / other[COUNT];
         addDeviation(state, SQUARES_X, other[SQUARES_X] + deviationX * deviationX * weight, deviationX);
@@ -208,7 +249,7 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         }
         addChecked(state, SUM_X, other[SUM_X]);
         state[COUNT] += other[COUNT];
-        return state;
+        
     }
 
     private static double computeDetermination(double[] state) {
@@ -228,7 +269,5 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
         return state[index];
     }
 
-    private static double getDouble(Vector vector, int rowIndex) {
-        return ((DoubleVector) vector).values()[rowIndex];
-    }
+    
 }

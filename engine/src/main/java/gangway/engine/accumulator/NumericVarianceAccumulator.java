@@ -2,7 +2,12 @@ package gangway.engine.accumulator;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.AggregateFunction;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.value.Numerics;
@@ -15,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class NumericVarianceAccumulator extends CompositeAccumulator {
     private final AggregateFunction function;
     private final Evaluator squares;
+private final List<DataType> stateTypes;
 
     NumericVarianceAccumulator(AggregateCall call) {
         super(
@@ -23,6 +29,7 @@ final class NumericVarianceAccumulator extends CompositeAccumulator {
                 Accumulators.createSum(call.getStateTypes().get(1)),
                 Accumulators.createSum(call.getStateTypes().get(2)));
         function = call.function();
+stateTypes = call.getStateTypes();
         DataType argumentType = call.argumentTypes().getFirst();
         squares = compileOperator(
                 argumentType, "*", argumentType, call.getStateTypes().get(2));
@@ -34,6 +41,41 @@ final class NumericVarianceAccumulator extends CompositeAccumulator {
         parts[1].addValues(groups, arguments, rowCount);
         parts[2].addValues(
                 groups, new Vector[] {squares.evaluate(new Batch(rowCount, arguments[0], arguments[0]))}, rowCount);
+    }
+
+    @Override
+    public Vector getResults(int startGroup, int count) {
+        Vector[] states = getStates(startGroup, count);
+        boolean isSample = function == AggregateFunction.VAR_SAMP || function == AggregateFunction.STDDEV_SAMP;
+        boolean isVariance = function == AggregateFunction.VAR_SAMP || function == AggregateFunction.VAR_POP;
+        VectorBuilder results = new VectorBuilder(DataType.NUMERIC);
+        ExactVariance arithmetic = new ExactVariance();
+        Decimal sum = new Decimal();
+        Decimal result = new Decimal();
+        for (int index = 0; index < count; index++) {
+            long valueCount = ((LongVector) states[0]).values()[index];
+            long divisor = isSample ? valueCount - 1 : valueCount;
+            if (divisor <= 0) {
+                results.appendNull();
+            } else if (tryLoadState(states, 1, index, sum)
+                    && tryLoadState(states, 2, index, result)
+                    && arithmetic.computeVariance(valueCount, divisor, sum, result)
+                    && (isVariance || arithmetic.computeSquareRoot(result))) {
+                results.appendDecimal(result.getHigh(), result.getLow(), result.getScale());
+            } else {
+                return super.getResults(startGroup, count);
+            }
+        }
+        return results.build();
+    }
+
+    private boolean tryLoadState(Vector[] states, int column, int rowIndex, Decimal target) {
+        if (states[column] instanceof LongVector(long[] values, boolean[] _)) {
+            target.setValue(values[rowIndex] >> 63, values[rowIndex], Math.max(0, stateTypes.get(column).scale()));
+        } else if (states[column] instanceof DecimalVector decimals) {
+            target.loadRow(decimals, rowIndex);
+        }
+        return !(states[column] instanceof ObjectVector);
     }
 
     @Override

@@ -27,18 +27,6 @@ abstract class ObjectStateAccumulator<S> implements Accumulator {
         results.appendNull();
     }
 
-    final @Nullable S getState(int group) {
-        return states.get(group);
-    }
-
-    final int getGroupCount() {
-        return states.size();
-    }
-
-    final void setState(int group, S state) {
-        states.set(group, state);
-    }
-
     @Override
     public final void growGroups(int groupCount) {
         while (states.size() < groupCount) {

@@ -2,6 +2,7 @@ package gangway.engine.aggregate;
 
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
+import gangway.engine.pipeline.BlockingOperation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
@@ -9,6 +10,7 @@ import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,18 +36,29 @@ public final class SharedAggregation {
     private final Queue<GroupTable> finishedTables = new ConcurrentLinkedQueue<>();
     private volatile @Nullable PartitionedRows partitions;
 
-    public SharedAggregation(AggregationLayout layout, TaskResources resources) {
+    private SharedAggregation(AggregationLayout layout, TaskResources resources) {
         this.layout = layout;
         this.resources = resources;
         clusteredInput = new ClusteredInput(layout, resources);
     }
 
-    public Operator createCollector(Driver driver) {
+    /** Returns an aggregation that pushes its results to {@code consumer}. */
+    public static BlockingOperation create(AggregationLayout layout, TaskResources resources, OperatorFactory consumer) {
+        SharedAggregation aggregation = new SharedAggregation(layout, resources);
+        return new BlockingOperation(
+                aggregation::createCollector,
+                List.of(
+                        _ -> aggregation.finishInput(),
+                        driver -> aggregation.startOutput(consumer, driver),
+                        Step.createSerial(_ -> aggregation.clusteredInput.release())));
+    }
+
+    private Operator createCollector(Driver driver) {
         return clusteredInput.createWriter(this::createHashCollector, driver);
     }
 
     /** Starts the {@link Step} that follows the collectors. It groups the rows that were held back in vain. */
-    public Step.@Nullable SharedWork finishInput() {
+    private Step.@Nullable SharedWork finishInput() {
         slices.addAll(clusteredInput.divideIntoSlices());
         if (!clusteredInput.hasPages()) {
             return null;
@@ -58,7 +71,7 @@ public final class SharedAggregation {
     }
 
     /** Starts the {@link Step} that pushes the results to {@code consumer}, after that of {@link #finishInput}. */
-    public Step.@Nullable SharedWork startOutput(OperatorFactory consumer, Driver driver) {
+    private Step.@Nullable SharedWork startOutput(OperatorFactory consumer, Driver driver) {
         if (!slices.isEmpty()) {
             return participant -> {
                 Pipeline output = new Pipeline(consumer, participant);
@@ -86,10 +99,7 @@ public final class SharedAggregation {
         };
     }
 
-    /** Frees the input, after the output step. */
-    public void releaseInput() {
-        clusteredInput.release();
-    }
+    
 
     private Operator createHashCollector(Driver driver) {
         collectorCount.incrementAndGet();

@@ -2,16 +2,17 @@ package gangway.engine.sort;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.ComparisonLoops;
 import gangway.columnar.simd.FlagLoops;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.Selections;
-import gangway.expression.text.TextRows;
+import gangway.engine.vector.TextVectors;
 import gangway.plan.node.SortKey;
+import java.util.Arrays;
 import java.util.List;
 
 /** Selects the rows that sort strictly before a threshold row. Confined to one driver. */
@@ -53,7 +54,7 @@ final class ThresholdFilter {
         images = Buffers.ensureCapacity(images, batch.rowCount());
         long maximum = 0;
         if (bound instanceof TextVector text) {
-            compareTexts(TextRows.of(column), text, batch.rowCount());
+            compareTexts(column, text, batch.rowCount());
         } else {
             long inversion = KeyImages.getInversion(firstKey);
             KeyImages.computeImages(bound, Selections.getIdentity(), 0, 1, 0, inversion, images);
@@ -71,13 +72,12 @@ final class ThresholdFilter {
     }
 
     /** Strings often share the few bytes of an image, so their order relative to the threshold serves as one. */
-    private void compareTexts(TextRows text, TextVector bound, int rowCount) {
-        long sign = firstKey.isDescending() ? -1 : 1;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int start = text.getStart(rowIndex);
-            images[rowIndex] = sign
-                    * ByteWords.compareRanges(
-                            text.bytes(), start, text.getEnd(rowIndex) - start, bound.bytes(), 0, bound.getLength(0));
+    private void compareTexts(Vector column, TextVector bound, int rowCount) {
+        TextVector text = TextVectors.getEntries(column);
+        ComparisonLoops.compareRows(
+                text.bytes(), text.offsets(), TextVectors.getEntryIndexes(column), rowCount, Arrays.copyOf(bound.bytes(), bound.getLength(0)), images);
+        for (int rowIndex = 0; firstKey.isDescending() && rowIndex < rowCount; rowIndex++) {
+            images[rowIndex] = -images[rowIndex];
         }
     }
 }

@@ -6,7 +6,7 @@ import gangway.columnar.DataType;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
-import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.BlockingOperation;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
@@ -35,10 +35,10 @@ public final class SharedWindow {
 
     private final int inputColumnCount;
     private final int[] emittedColumns;
-    private final PartitionedRows input;
+    private final List<Integer> commonColumns;
 
     /** Unless {@code usedColumns} is null, the output may have NULL in the other columns. */
-    public SharedWindow(PlanNode.Window top, @Nullable BitSet usedColumns, TaskResources resources) {
+    public SharedWindow(PlanNode.Window top, @Nullable BitSet usedColumns) {
         List<PlanNode.Window> stack = new ArrayList<>(List.of(top));
         // Results of variable size cannot be reserved in advance.
         while (stack.getLast().input() instanceof PlanNode.Window window
@@ -47,7 +47,7 @@ public final class SharedWindow {
                                 || aggregated.call().isDecomposable())) {
             stack.add(window);
         }
-        List<Integer> commonColumns = new ArrayList<>(top.partitionColumns());
+        commonColumns = new ArrayList<>(top.partitionColumns());
         for (PlanNode.Window window : stack) {
             boolean losesParallelism = Collections.disjoint(commonColumns, window.partitionColumns())
                     && !commonColumns.equals(window.partitionColumns());
@@ -62,7 +62,7 @@ public final class SharedWindow {
         emittedColumns = usedColumns == null
                 ? Columns.createRange(0, inputColumnCount)
                 : usedColumns.get(0, inputColumnCount).stream().toArray();
-        input = new PartitionedRows(List.copyOf(types), Ints.toArray(commonColumns), 0, resources);
+        
         windows.forEach(window -> types.addAll(Lists.transform(window.calls(), WindowCall::resultType)));
     }
 
@@ -71,12 +71,18 @@ public final class SharedWindow {
         return windows.getFirst().input();
     }
 
-    public Operator createCollector() {
-        return input.createWriter();
+    /** Returns the partition columns that all windows share. */
+    public List<Integer> getCommonColumns() {
+        return commonColumns;
     }
 
-    /** Starts the {@link Step} that pushes the results to {@code consumer}, after every collector has finished. */
-    public Step.SharedWork startOutput(OperatorFactory consumer) {
+    /** Returns one evaluation of the windows, which pushes its results to {@code consumer}. */
+    public BlockingOperation createOperation(TaskResources resources, OperatorFactory consumer) {
+        PartitionedRows input = new PartitionedRows(List.copyOf(types.subList(0, inputColumnCount)), Ints.toArray(commonColumns), 0, resources);
+        return new BlockingOperation(_ -> input.createWriter(), List.of(_ -> startOutput(input, consumer)));
+    }
+
+    private Step.SharedWork startOutput(PartitionedRows input, OperatorFactory consumer) {
         input.finishWriting();
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);

@@ -13,13 +13,37 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyTableTest {
     static IntStream generateSeeds() {
         return IntStream.range(0, 60);
+    }
+
+    /** Among this many keys, about ten pairs have the same 32-bit hash. */
+    @ParameterizedTest(name = "isText={0}")
+    @ValueSource(booleans = {false, true})
+    void separatesKeysWithEqualHashes(boolean isText) {
+        List<DataType> types = List.of(isText ? DataType.TEXT : DataType.BIGINT);
+        KeyTable table = new KeyTable(types);
+        int[] ids = new int[2000];
+        for (int pass = 0; pass < 3; pass++) {
+            KeyFinder numbering = pass < 2 ? table::insertKeys : table.createFinder();
+            for (int start = 0; start < 300_000; start += ids.length) {
+                List<List<Object>> keys = LongStream.range(start, start + ids.length)
+                        .map(KeyHash::hashLong)
+                        .mapToObj(key -> List.<Object>of(isText ? "x".repeat((int) key & 63) + key : key))
+                        .toList();
+
+                numbering.findKeys(Batch.fromRows(types, keys).columns(), ids.length, ids);
+
+                assertThat(ids).isEqualTo(IntStream.range(start, start + ids.length).toArray());
+            }
+        }
     }
 
     /** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
