@@ -9,30 +9,26 @@ public final class CopyLoops {
     /** Both arrays must extend this far beyond their last range. */
     public static final int PADDING_BYTES = 192;
 
-    private static final int SHORT_RANGE_BYTES = 64;
+    /** A shorter range is copied as if it had this length. */
+public static final int SHORT_RANGE_BYTES = 64;
 
     private CopyLoops() {}
 
     /**
-     * Copies row {@code rows[i]} of the source to {@code targetOffsets[i]} of {@code targets[i]}, in order. The bytes
-     * after each copy may change.
+     * Copies row {@code rows[i]} of the source to the offset {@code targetOffsets[i]} of the target, for each {@code i} from
+     * {@code start} up to {@code end}. Up to {@link #SHORT_RANGE_BYTES} bytes after each copy may change.
      */
-    public static void scatterRows(
-            byte[] source, int[] sourceOffsets, int[] rows, int count, byte[][] targets, int[] targetOffsets) {
+    public static void scatterRows(byte[] source, int[] sourceOffsets, int[] rows, int start, int end, byte[] target, int[] targetOffsets) {
         int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
-        for (int index = 0; index < count; index++) {
-            int start = sourceOffsets[rows[index]];
-            int length = sourceOffsets[rows[index] + 1] - start;
-            byte[] target = targets[index];
-            int end = targetOffsets[index];
-            if (length < maxLength
-                    && start <= source.length - SHORT_RANGE_BYTES
-                    && end <= target.length - SHORT_RANGE_BYTES) {
+        for (int index = start; index < end; index++) {
+            int offset = sourceOffsets[rows[index]];
+            int length = sourceOffsets[rows[index] + 1] - offset;
+            if (length < maxLength && offset <= source.length - SHORT_RANGE_BYTES) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
-                    ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
+                    ByteVector.fromArray(BYTES, source, offset + part).intoArray(target, targetOffsets[index] + part);
                 }
             } else {
-                System.arraycopy(source, start, target, end, length);
+                System.arraycopy(source, offset, target, targetOffsets[index], length);
             }
         }
     }

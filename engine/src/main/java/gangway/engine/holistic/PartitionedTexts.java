@@ -1,6 +1,8 @@
 package gangway.engine.holistic;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Bytes;
+import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
@@ -9,273 +11,249 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.CopyLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
-import gangway.engine.vector.BatchSizes;
 import gangway.engine.vector.TextVectors;
 import gangway.expression.Checkpoints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The distinct strings of each group, for sets far larger than the CPU cache. It appends each row to one of many logs by
  * the hash of its string, and removes the duplicates later, one log at a time, so that no lookup misses the cache.
  *
- * <pre>record = hash:i32 group:i32 length:i32 byte*</pre>
+ * <pre>
+ * record = header:i64 byte*
+ * header = group:32 hash:24 length:8
+ * </pre>
  */
 final class PartitionedTexts implements GroupedValues {
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int GROUP_OFFSET = 4;
-    private static final int LENGTH_OFFSET = 8;
-    private static final int HEADER_BYTES = 12;
+    private static final VarHandle HEADERS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_LENGTH = 0xFF;
     private static final int LOG_BIT_COUNT = 6;
-    private static final int CHUNK_BIT_COUNT = 12;
-    private static final int CHUNK_BYTES = 1 << CHUNK_BIT_COUNT;
+    private static final int LOG_COUNT = 1 << LOG_BIT_COUNT;
+    private static final int CHUNK_BYTES = 2048;
+    private static final int STAGING_BYTES_PER_LOG = CHUNK_BYTES + CopyLoops.SHORT_RANGE_BYTES;
     private static final long MIN_COMPACTED_RECORD_COUNT = 1 << 20;
 
-    private static final class Chunk {
-        /** Longer than {@link #CHUNK_BYTES} only for a single record. */
-        final byte[] bytes;
+    private final List<List<byte[]>> chunksByLog = Stream.<List<byte[]>>generate(ArrayList::new).limit(LOG_COUNT).toList();
 
-        int length;
+    /** The latest records of each log. They stay in the cache, and only whole chunks are written to new memory. */
+    private final byte[] staging = new byte[LOG_COUNT * STAGING_BYTES_PER_LOG];
 
-        Chunk(int capacity) {
-            bytes = new byte[capacity];
-        }
+    private final int[] stagedLengths = new int[LOG_COUNT];
 
-        int countFreeBytes() {
-            return bytes.length - length;
-        }
-    }
-
-    private static final class Log {
-        final List<Chunk> chunks = new ArrayList<>();
-        Chunk openChunk = new Chunk(0);
-        int recordCount;
-
-        int claimRecord(int byteCount) {
-            recordCount++;
-            openChunk.length += byteCount;
-            return openChunk.length - byteCount;
-        }
-    }
-
-    private interface RecordConsumer {
-        void acceptRecord(int hash, int group, byte[] bytes, int offset, int length);
-    }
-
-    private final Log[] logs = new Log[1 << LOG_BIT_COUNT];
-    /** A record's hash, and one more than its chunk index and offset; 0 if the slot is empty. */
-    private long[] slots = {};
+    /** The strings that are too long for a record, beside which a cache miss costs little. */
+    private final PartitionedCodes longTexts = new PartitionedCodes(List.of(DataType.TEXT));
 
     private int[] hashes = {};
+    private int[] textOffsets = {};
 
-    private int[] targetOffsets = {};
+    /** The log that is being read, and the offset of the string of each of its records that is not a known duplicate. */
+    private byte[] records = {};
+
+    private int[] keptOffsets = {};
+
+    /** Elements of {@link #keptOffsets}, or 0. */
+    private int[] slots = {};
+
     private long recordCount;
     private long nextCompactionRecordCount = MIN_COMPACTED_RECORD_COUNT;
     private long chunkBytes;
-    int prefetchedBits;
-
-    PartitionedTexts() {
-        Arrays.setAll(logs, _ -> new Log());
-    }
 
     @Override
     public void addValues(int[] groups, Vector[] columns, int rowCount) {
         TextVector text = TextVectors.getEntries(columns[0]);
         int[] rows = TextVectors.getEntryIndexes(columns[0]);
         hashes = Buffers.ensureCapacity(hashes, rowCount);
-        targetOffsets = Buffers.ensureCapacity(targetOffsets, rowCount);
-
-        byte[][] targets = new byte[rowCount][];
+        textOffsets = Buffers.ensureCapacity(textOffsets, rowCount);
         ByteWords.hashRows(text.bytes(), text.offsets(), rows, rowCount, hashes);
-        for (int index = 0; index < rowCount; index++) {
-            Log log = logs[hashes[index] >>> (Integer.SIZE - LOG_BIT_COUNT)];
-            targetOffsets[index] = allocateRecord(log, text.getLength(rows[index])) + HEADER_BYTES;
-            targets[index] = log.openChunk.bytes;
-        }
-        CopyLoops.scatterRows(text.bytes(), text.offsets(), rows, rowCount, targets, targetOffsets);
-        for (int index = 0; index < rowCount; index++) {
-            writeHeader(
-                    targets[index],
-                    targetOffsets[index] - HEADER_BYTES,
-                    hashes[index],
-                    groups[index],
-                    text.getLength(rows[index]));
+        for (int start = 0; start < rowCount; ) {
+            int end = allocateRecords(text.offsets(), rows, start, rowCount);
+            CopyLoops.scatterRows(text.bytes(), text.offsets(), rows, start, end, staging, textOffsets);
+            writeHeaders(groups, start, end);
+            recordCount += end - start;
+            start = end;
+            if (end < rowCount && text.getLength(rows[end]) > MAX_LENGTH) {
+                Vector row = new TextVector(text.bytes(), Arrays.copyOfRange(text.offsets(), rows[end], rows[end] + 2), null);
+                longTexts.addValues(new int[] {groups[start++]}, new Vector[] {row}, 1);
+            } else if (end < rowCount) {
+                closeChunk(getLog(hashes[end]));
+            }
         }
         if (recordCount >= nextCompactionRecordCount) {
             compactLogs();
         }
     }
 
-    /** Takes over the records of {@code other}, which must not be used again. {@code groupMap} translates their groups. */
+    /** Takes over the entries of {@code other}, which must not be used again. {@code groupMap} translates their groups. */
     void absorbLogs(PartitionedTexts other, int[] groupMap) {
-        for (int logIndex = 0; logIndex < logs.length; logIndex++) {
-            Log log = other.logs[logIndex];
-            for (Chunk chunk : log.chunks) {
-                for (int offset = 0;
-                        offset < chunk.length;
-                        offset += HEADER_BYTES + (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET)) {
-                    INTS.set(
-                            chunk.bytes,
-                            offset + GROUP_OFFSET,
-                            groupMap[(int) INTS.get(chunk.bytes, offset + GROUP_OFFSET)]);
-                }
+        for (int log = 0; log < LOG_COUNT; log++) {
+            other.closeChunk(log);
+            for (byte[] chunk : other.chunksByLog.get(log)) {
+                translateGroups(chunk, groupMap);
+                addChunk(log, chunk);
             }
-            logs[logIndex].chunks.addAll(log.chunks);
-            logs[logIndex].recordCount += log.recordCount;
             Checkpoints.passCheckpoint();
         }
+        other.longTexts.readRows((groups, columns, count) ->
+                longTexts.addValues(Arrays.stream(groups, 0, count).map(group -> groupMap[group]).toArray(), columns, count));
         recordCount += other.recordCount;
         nextCompactionRecordCount += other.recordCount;
-        chunkBytes += other.chunkBytes;
     }
 
     @Override
     public long getEntryCount() {
-        return recordCount;
+        return recordCount + longTexts.getEntryCount();
     }
 
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
-        BatchWriter writer = new BatchWriter(needsValues, consumer);
-        for (Log log : logs) {
-            readDistinctRecords(log, writer);
-        }
-        writer.flushRows();
-    }
-
-    @Override
-    public void readRows(GroupedRowConsumer consumer) {
-        BatchWriter writer = new BatchWriter(true, consumer);
-        for (Log log : logs) {
-            for (Chunk chunk : log.chunks) {
-                for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
-                    length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
-                    writer.acceptRecord(
-                            0,
-                            (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET),
-                            chunk.bytes,
-                            offset + HEADER_BYTES,
-                            length);
+        int[] groups = new int[Batch.MAX_ROW_COUNT];
+        VectorBuilder values = new VectorBuilder(DataType.TEXT);
+        for (int log = 0; log < LOG_COUNT; log++) {
+            int keptCount = removeDuplicates(loadLog(log));
+            for (int start = 0; start < keptCount; start += groups.length) {
+                int count = Math.min(groups.length, keptCount - start);
+                values.clear();
+                for (int index = 0; index < count; index++) {
+                    long header = getHeader(records, keptOffsets[start + index]);
+                    groups[index] = (int) (header >>> Integer.SIZE);
+                    if (needsValues) {
+                        values.appendText(records, keptOffsets[start + index], getLength(header));
+                    }
                 }
+                consumer.addValues(groups, needsValues ? new Vector[] {values.build()} : new Vector[0], count);
             }
         }
-        writer.flushRows();
+        longTexts.readEntries(needsValues, consumer);
     }
 
     @Override
     public long getRetainedBytes() {
-        return chunkBytes + (long) Long.BYTES * slots.length;
+        return chunkBytes + staging.length + records.length + (long) Integer.BYTES * (slots.length + keptOffsets.length) + longTexts.getRetainedBytes();
     }
 
-    private void appendRecord(Log log, int hash, int group, byte[] source, int offset, int length) {
-        int recordOffset = allocateRecord(log, length);
-        writeHeader(log.openChunk.bytes, recordOffset, hash, group, length);
-        System.arraycopy(source, offset, log.openChunk.bytes, recordOffset + HEADER_BYTES, length);
-    }
-
-    /** Returns the offset in the open chunk of {@code log} of a new record for a string of {@code length} bytes. */
-    private int allocateRecord(Log log, int length) {
-        if (HEADER_BYTES + length > log.openChunk.countFreeBytes()) {
-            openChunk(log, Math.max(CHUNK_BYTES, HEADER_BYTES + length));
+    /**
+     * Gives the rows from {@code start} their {@link #textOffsets}, and replaces each hash by the lower half of the header.
+     * Returns the first row that does not fit, or {@code end}.
+     */
+    private int allocateRecords(int[] offsets, int[] rows, int start, int end) {
+        for (int index = start; index < end; index++) {
+            int length = offsets[rows[index] + 1] - offsets[rows[index]];
+            int log = getLog(hashes[index]);
+            int textOffset = stagedLengths[log] + Long.BYTES;
+            if (length > Math.min(MAX_LENGTH, CHUNK_BYTES - textOffset)) {
+                return index;
+            }
+            stagedLengths[log] = textOffset + length;
+            textOffsets[index] = log * STAGING_BYTES_PER_LOG + textOffset;
+            hashes[index] = (hashes[index] << Byte.SIZE) | length;
         }
-        recordCount++;
-        return log.claimRecord(HEADER_BYTES + length);
+        return end;
     }
 
-    private void openChunk(Log log, int capacity) {
-        log.openChunk = new Chunk(capacity);
-        log.chunks.add(log.openChunk);
-        chunkBytes += capacity;
+    private void writeHeaders(int[] groups, int start, int end) {
+        for (int index = start; index < end; index++) {
+            setHeader(staging, textOffsets[index], groups[index], hashes[index]);
+        }
     }
 
-    private static void writeHeader(byte[] bytes, int offset, int hash, int group, int length) {
-        INTS.set(bytes, offset, hash);
-        INTS.set(bytes, offset + GROUP_OFFSET, group);
-        INTS.set(bytes, offset + LENGTH_OFFSET, length);
+    private void closeChunk(int log) {
+        int start = log * STAGING_BYTES_PER_LOG;
+        addChunk(log, Arrays.copyOfRange(staging, start, start + stagedLengths[log]));
+        stagedLengths[log] = 0;
+    }
+
+    private void addChunk(int log, byte[] chunk) {
+        chunksByLog.get(log).add(chunk);
+        chunkBytes += chunk.length;
     }
 
     private void compactLogs() {
         recordCount = 0;
-        chunkBytes = 0;
-        for (int logIndex = 0; logIndex < logs.length; logIndex++) {
-            Log compacted = new Log();
-            readDistinctRecords(
-                    logs[logIndex],
-                    (hash, group, bytes, offset, length) ->
-                            appendRecord(compacted, hash, group, bytes, offset, length));
-            logs[logIndex] = compacted;
+        for (int log = 0; log < LOG_COUNT; log++) {
+            int keptCount = removeDuplicates(loadLog(log));
+            int end = 0;
+            for (int index = 0; index < keptCount; index++) {
+                int byteCount = Long.BYTES + getLength(getHeader(records, keptOffsets[index]));
+                System.arraycopy(records, keptOffsets[index] - Long.BYTES, records, end, byteCount);
+                end += byteCount;
+            }
+            chunksByLog.get(log).forEach(chunk -> chunkBytes -= chunk.length);
+            chunksByLog.get(log).clear();
+            addChunk(log, Arrays.copyOf(records, end));
+            recordCount += keptCount;
             Checkpoints.passCheckpoint();
         }
         nextCompactionRecordCount = Math.max(MIN_COMPACTED_RECORD_COUNT, 4 * recordCount);
     }
 
-    private void readDistinctRecords(Log log, RecordConsumer consumer) {
-        int slotCount = IntMath.ceilingPowerOfTwo(1 + 3 * log.recordCount);
-        slots = Buffers.ensureCapacity(slots, slotCount);
-        Arrays.fill(slots, 0, slotCount, 0);
-        for (int chunkIndex = 0; chunkIndex < log.chunks.size(); chunkIndex++) {
-            Chunk chunk = log.chunks.get(chunkIndex);
-            prefetchedBits = ByteWords.prefetchRange(chunk.bytes, 0, chunk.length);
-            for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
-                length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
-                int textHash = (int) INTS.get(chunk.bytes, offset);
-                int group = (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET);
-                int hash = textHash + (int) ((group * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
-                int slotIndex = hash << LOG_BIT_COUNT >>> Integer.numberOfLeadingZeros(slotCount - 1);
-                while (slots[slotIndex] != 0
-                        && !((int) (slots[slotIndex] >>> Integer.SIZE) == hash
-                                && isSameRecord(log, (int) slots[slotIndex] - 1, chunk.bytes, offset, length))) {
-                    slotIndex = (slotIndex + 1) & (slotCount - 1);
-                }
-                if (slots[slotIndex] == 0) {
-                    slots[slotIndex] =
-                            ((long) hash << Integer.SIZE) + ((long) chunkIndex << CHUNK_BIT_COUNT) + offset + 1;
-                    consumer.acceptRecord(textHash, group, chunk.bytes, offset + HEADER_BYTES, length);
-                }
+    /** Copies a log to {@link #records}, lists all of its records in {@link #keptOffsets}, and returns their count. */
+    private int loadLog(int log) {
+        closeChunk(log);
+        int end = 0;
+        for (byte[] chunk : chunksByLog.get(log)) {
+            records = Bytes.ensureCapacity(records, end + chunk.length, end);
+            System.arraycopy(chunk, 0, records, end, chunk.length);
+            end += chunk.length;
+        }
+        keptOffsets = Buffers.ensureCapacity(keptOffsets, end / Long.BYTES);
+        int count = 0;
+        for (int offset = Long.BYTES; offset <= end; offset += getLength(getHeader(records, offset)) + Long.BYTES) {
+            keptOffsets[count++] = offset;
+        }
+        return count;
+    }
+
+    /** Keeps the distinct records among the first {@code count} of {@link #keptOffsets}, and returns their count. */
+    private int removeDuplicates(int count) {
+        int slotBitCount = IntMath.log2(2 + 4 * count, RoundingMode.CEILING);
+        slots = Buffers.ensureCapacity(slots, 1 << slotBitCount);
+        Arrays.fill(slots, 0, 1 << slotBitCount, 0);
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int offset = keptOffsets[index];
+            long header = getHeader(records, offset);
+            int slotIndex = (int) ((header * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBitCount));
+            while (slots[slotIndex] != 0
+                    && (getHeader(records, slots[slotIndex]) != header
+                            || !ByteWords.areRangesEqual(records, slots[slotIndex], records, offset, getLength(header)))) {
+                slotIndex = (slotIndex + 1) & ((1 << slotBitCount) - 1);
             }
+            if (slots[slotIndex] == 0) {
+                slots[slotIndex] = offset;
+                keptOffsets[keptCount++] = offset;
+            }
+        }
+        return keptCount;
+    }
+
+    private static void translateGroups(byte[] chunk, int[] groupMap) {
+        for (int offset = Long.BYTES; offset <= chunk.length; ) {
+            long header = getHeader(chunk, offset);
+            setHeader(chunk, offset, groupMap[(int) (header >>> Integer.SIZE)], (int) header);
+            offset += getLength(header) + Long.BYTES;
         }
     }
 
-    private static boolean isSameRecord(Log log, int address, byte[] bytes, int offset, int length) {
-        byte[] stored = log.chunks.get(address >>> CHUNK_BIT_COUNT).bytes;
-        int storedOffset = address & (CHUNK_BYTES - 1);
-        return (int) INTS.get(stored, storedOffset + LENGTH_OFFSET) == length
-                && ByteWords.areRangesEqual(stored, storedOffset, bytes, offset, HEADER_BYTES + length);
+    private static long getHeader(byte[] bytes, int textOffset) {
+        return (long) HEADERS.get(bytes, textOffset - Long.BYTES);
     }
 
-    private final class BatchWriter implements RecordConsumer {
-        private final boolean needsValues;
-        private final GroupedRowConsumer consumer;
-        private final int[] groups = new int[BatchSizes.computeRowLimit(chunkBytes, recordCount)];
-        private final VectorBuilder values = new VectorBuilder(DataType.TEXT);
-        private int count;
+    private static void setHeader(byte[] bytes, int textOffset, int group, int lowerHalf) {
+        HEADERS.set(bytes, textOffset - Long.BYTES, ((long) group << Integer.SIZE) | Integer.toUnsignedLong(lowerHalf));
+    }
 
-        BatchWriter(boolean needsValues, GroupedRowConsumer consumer) {
-            this.needsValues = needsValues;
-            this.consumer = consumer;
-        }
+    private static int getLength(long header) {
+        return (int) header & MAX_LENGTH;
+    }
 
-        @Override
-        public void acceptRecord(int hash, int group, byte[] bytes, int offset, int length) {
-            groups[count++] = group;
-            if (needsValues) {
-                values.appendText(bytes, offset, length);
-            }
-            if (count == groups.length) {
-                flushRows();
-            }
-        }
-
-        void flushRows() {
-            if (count > 0) {
-                consumer.addValues(groups, needsValues ? new Vector[] {values.build()} : new Vector[0], count);
-                values.clear();
-                count = 0;
-            }
-        }
+    private static int getLog(int hash) {
+        return hash >>> (Integer.SIZE - LOG_BIT_COUNT);
     }
 }

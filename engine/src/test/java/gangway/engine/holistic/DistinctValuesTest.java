@@ -6,7 +6,9 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +51,39 @@ class DistinctValuesTest {
 
         List<List<Long>> actual = new ArrayList<>();
         set.readEntries(true, collectPairs(actual));
+        assertThat(actual).hasSameSizeAs(expected);
+        assertThat(new HashSet<>(actual)).isEqualTo(expected);
+    }
+
+    /** The rows suffice for one compaction, and some strings are empty or too long for a log. */
+    @Test
+    void listsEachStringOnceAfterMergingLargeSets() {
+        Random random = new Random(1);
+        List<DataType> types = List.of(DataType.TEXT);
+        DistinctValues first = new DistinctValues(types);
+        DistinctValues second = new DistinctValues(types);
+        int[] groupMap = {1, 0};
+        Set<String> expected = new HashSet<>();
+        for (int batchIndex = 0; batchIndex < 600; batchIndex++) {
+            boolean isSecond = batchIndex % 16 == 0;
+            int[] groups = random.ints(Batch.MAX_ROW_COUNT, 0, groupMap.length).toArray();
+            VectorBuilder texts = new VectorBuilder(DataType.TEXT);
+            for (int group : groups) {
+                int key = random.nextInt(100_000);
+                String text = key < 9 ? "" : "é".repeat(key % 100 == 0 ? key % 151 : key % 9) + key;
+                texts.appendValue(text);
+                expected.add((isSecond ? groupMap[group] : group) + text);
+            }
+            DistinctValues set = isSecond ? second : first;
+            set.addValues(groups, new Vector[] {texts.build()}, groups.length);
+            set.deferLookupsIfLarge();
+        }
+
+        first.absorbLogs(second, groupMap);
+
+        List<String> actual = new ArrayList<>();
+        first.readEntries(true, (groups, columns, count) -> IntStream.range(0, count)
+                .forEach(index -> actual.add(groups[index] + ((TextVector) columns[0]).getString(index))));
         assertThat(actual).hasSameSizeAs(expected);
         assertThat(new HashSet<>(actual)).isEqualTo(expected);
     }
