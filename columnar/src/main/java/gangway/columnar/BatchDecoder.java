@@ -59,11 +59,11 @@ public final class BatchDecoder {
 
         Vector readColumn(ByteBuffer input, int rowCount) {
             byte tag = input.get();
-            if (tag == BatchEncoder.NULL_LONGS || tag == BatchEncoder.NULL_TEXT) {
-                return ConstantVectors.getNulls(tag == BatchEncoder.NULL_TEXT ? DataType.TEXT : DataType.BIGINT);
-            }
-            boolean[] flags = input.get() == 0 ? null : readNulls(input, rowCount);
+            boolean[] flags = tag >= BatchEncoder.NULL_LONGS || input.get() == 0 ? null : readNulls(input, rowCount);
             return switch (tag) {
+                case BatchEncoder.NULL_LONGS -> ConstantVectors.getNulls(DataType.BIGINT);
+                case BatchEncoder.NULL_DOUBLES -> ConstantVectors.getNulls(DataType.DOUBLE);
+                case BatchEncoder.NULL_TEXT -> ConstantVectors.getNulls(DataType.TEXT);
                 case BatchEncoder.LONGS -> new LongVector(readLongs(input, rowCount), flags);
                 case BatchEncoder.DOUBLES -> new DoubleVector(readDoubles(input, rowCount), flags);
                 case BatchEncoder.TEXT -> {

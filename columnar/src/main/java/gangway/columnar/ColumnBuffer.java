@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates copies of the values of one column. Unlike a {@link VectorBuilder}, it keeps dictionary encoding. */
 public final class ColumnBuffer {
     private static final int MAX_BYTES_PER_ENTRY = 32;
+private static final int MAX_UNUSED_ENTRY_COUNT = 128;
 
     /** The first dictionary is referred to, and not copied, if it has up to this size. */
     private static final int MAX_SHARED_BYTES = 1 << 20;
@@ -74,11 +75,11 @@ public final class ColumnBuffer {
         }
         storeDeferredNulls();
         Dictionary dictionary = source instanceof DictionaryVector encoded ? encoded.dictionary() : null;
-        if (isDictionaryShared && !requireNonNull(lastDictionary).equals(dictionary) && !canCopy(lastDictionary, 0)) {
+        if (isDictionaryShared && !requireNonNull(lastDictionary).equals(dictionary) && !canCopy(lastDictionary, 0, rowCount)) {
             values.appendRange(build(), 0, rowCount);
             dropDictionary();
         }
-        if (source instanceof DictionaryVector encoded && adoptDictionary(encoded.dictionary())) {
+        if (source instanceof DictionaryVector encoded && adoptDictionary(encoded.dictionary(), count)) {
             reserveCodes(count);
             if (selection == null) {
                 System.arraycopy(encoded.codes(), offset, codes, rowCount, count);
@@ -153,14 +154,14 @@ public final class ColumnBuffer {
                 : 0;
     }
 
-    private boolean adoptDictionary(Dictionary dictionary) {
+    private boolean adoptDictionary(Dictionary dictionary, int addedRowCount) {
         if (dictionary.equals(lastDictionary)) {
             return true;
         }
         int size = dictionary.getSize();
         int entryCount = isDictionaryShared ? requireNonNull(lastDictionary).getSize() : values.getRowCount();
         boolean canShare = rowCount == 0 && maxEntryCount > 0 && dictionary.getByteCount() <= MAX_SHARED_BYTES;
-        if (!canShare && !canCopy(dictionary, entryCount)) {
+        if (!canShare && !canCopy(dictionary, entryCount, addedRowCount)) {
             return false;
         }
         if (lastDictionary == null && rowCount > 0) {
@@ -178,8 +179,8 @@ public final class ColumnBuffer {
         return true;
     }
 
-    private boolean canCopy(Dictionary dictionary, int entryCount) {
-        return dictionary.getSize() <= maxEntryCount - entryCount
+    private boolean canCopy(Dictionary dictionary, int entryCount, int referringRowCount) {
+        return (maxEntryCount == Integer.MAX_VALUE || dictionary.getSize() <= MAX_UNUSED_ENTRY_COUNT + referringRowCount) && dictionary.getSize() <= maxEntryCount - entryCount
                 && dictionary.getByteCount() <= (long) maxEntryCount * MAX_BYTES_PER_ENTRY;
     }
 

@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Computes a result from several accumulators with one state column each, such as avg from a sum and a count. */
 abstract class CompositeAccumulator implements MergeableAccumulator {
     final MergeableAccumulator[] parts;
+final List<DataType> stateTypes;
     private final AggregateCall call;
 
     CompositeAccumulator(AggregateCall call, MergeableAccumulator... parts) {
         this.call = call;
+stateTypes = call.getStateTypes();
         this.parts = parts;
     }
 
@@ -71,20 +73,23 @@ abstract class CompositeAccumulator implements MergeableAccumulator {
     @Override
     public Vector getResults(int startGroup, int count) {
         Vector[] states = getStates(startGroup, count);
-        List<DataType> stateTypes = call.getStateTypes();
         VectorBuilder results = new VectorBuilder(call.resultType());
-        List<Object> groupStates = new ArrayList<>();
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-            groupStates.clear();
-            for (int index = 0; index < states.length; index++) {
-                Object state = Values.getValue(stateTypes.get(index), states[index], rowIndex);
-                if (state != null) {
-                    groupStates.add(state);
-                }
-            }
-            results.appendValue(groupStates.size() == states.length ? computeResult(groupStates) : null);
+            appendResult(states, rowIndex, results);
         }
         return results.build();
+    }
+
+    /** Appends the result for one row of {@code states}. */
+    void appendResult(Vector[] states, int rowIndex, VectorBuilder results) {
+        List<Object> groupStates = new ArrayList<>();
+        for (int index = 0; index < states.length; index++) {
+            Object state = Values.getValue(stateTypes.get(index), states[index], rowIndex);
+            if (state != null) {
+                groupStates.add(state);
+            }
+        }
+        results.appendValue(groupStates.size() == states.length ? computeResult(groupStates) : null);
     }
 
     @Override

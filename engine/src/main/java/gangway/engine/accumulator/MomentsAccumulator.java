@@ -6,6 +6,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.ReductionLoops;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import java.util.Arrays;
@@ -76,8 +77,10 @@ final class MomentsAccumulator  implements MergeableAccumulator {
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
-        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) groupCount)
-                || !trySumBatch(groups, arguments, rowCount)) {
+        ReductionLoops.Bounds bounds = ReductionLoops.findBounds(groups, rowCount);
+        int firstGroup = bounds.minimum();
+        int batchGroupCount = bounds.maximum() - firstGroup + 1;
+        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) batchGroupCount) || !trySumBatch(groups, firstGroup, batchGroupCount, arguments, rowCount)) {
             DoubleVector xs = (DoubleVector) arguments[arguments.length - 1];
             DoubleVector ys = (DoubleVector) arguments[0];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -89,10 +92,10 @@ final class MomentsAccumulator  implements MergeableAccumulator {
             }
             return;
         }
-        for (int group = 0; group < groupCount; group++) {
-            System.arraycopy(batchSums, group * BATCH_SUM_COUNT, other, 0, BATCH_SUM_COUNT);
+        for (int index = 0; index < batchGroupCount; index++) {
+            System.arraycopy(batchSums, index * BATCH_SUM_COUNT, other, 0, BATCH_SUM_COUNT);
             removeShifts(other);
-            addOther(group);
+            addOther(firstGroup + index);
         }
     }
 
@@ -100,19 +103,19 @@ final class MomentsAccumulator  implements MergeableAccumulator {
      * Sums the differences from one value of each group, and their products. That needs no division for each row, and over
      * one batch it loses at most 11 bits. Returns false if there is a NULL or a sum that is not finite.
      */
-    private boolean trySumBatch(int[] groups, Vector[] arguments, int rowCount) {
+    private boolean trySumBatch(int[] groups, int firstGroup, int batchGroupCount, Vector[] arguments, int rowCount) {
         DoubleVector xValues = (DoubleVector) arguments[arguments.length - 1];
         if (xValues.nulls() != null || arguments[0].nulls() != null) {
             return false;
         }
         double[] xs = xValues.values();
         double[] ys = ((DoubleVector) arguments[0]).values();
-        int sumCount = groupCount * BATCH_SUM_COUNT;
+        int sumCount = batchGroupCount * BATCH_SUM_COUNT;
         batchSums = Buffers.ensureCapacity(batchSums, sumCount);
         double[] sums = batchSums;
         Arrays.fill(sums, 0, sumCount, 0);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int base = groups[rowIndex] * BATCH_SUM_COUNT;
+            int base = (groups[rowIndex] - firstGroup) * BATCH_SUM_COUNT;
             if (sums[base + COUNT]++ == 0) {
                 sums[base + SHIFT_X] = xs[rowIndex];
                 sums[base + SHIFT_Y] = ys[rowIndex];
@@ -127,7 +130,11 @@ final class MomentsAccumulator  implements MergeableAccumulator {
                 sums[base + PRODUCTS] += x * y;
             }
         }
-        return Arrays.stream(sums, 0, sumCount).allMatch(sum -> Double.isFinite(sum * Batch.MAX_ROW_COUNT));
+        double magnitude = 0;
+        for (int base = 0; base < sumCount; base += BATCH_SUM_COUNT) {
+            magnitude += sums[base + SQUARES_X] + sums[base + SQUARES_Y] + Math.abs(sums[base + SHIFT_X]) + Math.abs(sums[base + SHIFT_Y]);
+        }
+        return Double.isFinite(magnitude * Batch.MAX_ROW_COUNT);
     }
 
     private static void removeShifts(double[] sums) {

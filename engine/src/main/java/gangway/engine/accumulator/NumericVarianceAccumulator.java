@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class NumericVarianceAccumulator extends CompositeAccumulator {
     private final AggregateFunction function;
     private final Evaluator squares;
-private final List<DataType> stateTypes;
+private final ExactVariance arithmetic = new ExactVariance();
+    private final Decimal unboxedSum = new Decimal();
+    private final Decimal result = new Decimal();
 
     NumericVarianceAccumulator(AggregateCall call) {
         super(
@@ -29,7 +31,7 @@ private final List<DataType> stateTypes;
                 Accumulators.createSum(call.getStateTypes().get(1)),
                 Accumulators.createSum(call.getStateTypes().get(2)));
         function = call.function();
-stateTypes = call.getStateTypes();
+
         DataType argumentType = call.argumentTypes().getFirst();
         squares = compileOperator(
                 argumentType, "*", argumentType, call.getStateTypes().get(2));
@@ -44,29 +46,21 @@ stateTypes = call.getStateTypes();
     }
 
     @Override
-    public Vector getResults(int startGroup, int count) {
-        Vector[] states = getStates(startGroup, count);
+    void appendResult(Vector[] states, int rowIndex, VectorBuilder results) {
         boolean isSample = function == AggregateFunction.VAR_SAMP || function == AggregateFunction.STDDEV_SAMP;
         boolean isVariance = function == AggregateFunction.VAR_SAMP || function == AggregateFunction.VAR_POP;
-        VectorBuilder results = new VectorBuilder(DataType.NUMERIC);
-        ExactVariance arithmetic = new ExactVariance();
-        Decimal sum = new Decimal();
-        Decimal result = new Decimal();
-        for (int index = 0; index < count; index++) {
-            long valueCount = ((LongVector) states[0]).values()[index];
-            long divisor = isSample ? valueCount - 1 : valueCount;
-            if (divisor <= 0) {
-                results.appendNull();
-            } else if (tryLoadState(states, 1, index, sum)
-                    && tryLoadState(states, 2, index, result)
-                    && arithmetic.computeVariance(valueCount, divisor, sum, result)
-                    && (isVariance || arithmetic.computeSquareRoot(result))) {
-                results.appendDecimal(result.getHigh(), result.getLow(), result.getScale());
-            } else {
-                return super.getResults(startGroup, count);
-            }
+        long count = ((LongVector) states[0]).values()[rowIndex];
+        long divisor = isSample ? count - 1 : count;
+        if (divisor <= 0) {
+            results.appendNull();
+        } else if (tryLoadState(states, 1, rowIndex, unboxedSum)
+                && tryLoadState(states, 2, rowIndex, result)
+                && arithmetic.computeVariance(count, divisor, unboxedSum, result)
+                && (isVariance || arithmetic.computeSquareRoot(result))) {
+            results.appendDecimal(result.getHigh(), result.getLow(), result.getScale());
+        } else {
+            super.appendResult(states, rowIndex, results);
         }
-        return results.build();
     }
 
     private boolean tryLoadState(Vector[] states, int column, int rowIndex, Decimal target) {

@@ -1,13 +1,13 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.Buffers;
-import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.sort.KeyImages;
 import gangway.engine.vector.Selections;
 import gangway.expression.text.TextRows;
+import java.util.Arrays;
 
 /**
  * Computes min or max of strings. The {@link KeyImages image} of a string decides most comparisons, and holds all of a
@@ -65,7 +65,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         int start = text.getStart(rowIndex);
         int length = text.getEnd(rowIndex) - start;
         if (!hasEqualImage
-                || sign * ByteWords.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range)
+                || sign * Arrays.compareUnsigned(text.bytes(), start, start + length, bytes, getOffset(range), getOffset(range) + (int) range)
                         > 0) {
             int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
             System.arraycopy(text.bytes(), start, bytes, offset, length);

@@ -60,7 +60,11 @@ final class EntryWriter {
                 MergeableAccumulator empty = (MergeableAccumulator) Accumulators.create(call);
                 empty.growGroups(capacity);
                 Vector[] states = empty.getStates(0, capacity);
-                System.arraycopy(states, 0, emptyRows, layout.stateColumns[callIndex][0], states.length);
+                for (int index = 0; index < states.length; index++) {
+                    if (!states[index].isNull(0)) {
+                        emptyRows[layout.stateColumns[callIndex][index]] = states[index];
+                    }
+                }
             }
         }
     }

@@ -34,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one driver or one partition, with the state or the collected values of every call. Not thread-safe.
@@ -45,7 +46,7 @@ final class GroupTable {
 
     private record PresetKeys(BitmapKeyIndex index, KeyFinder finder, long[] buffer) {}
 
-    private record CallState(Accumulator accumulator, ArgumentBinding binding, int[] stateColumns) {}
+    private record CallState(AggregateCall call,Accumulator accumulator, ArgumentBinding binding, int[] stateColumns) {}
 
     private final AggregationLayout layout;
     private final KeyNumbering keys;
@@ -75,7 +76,7 @@ final class GroupTable {
                 Accumulator accumulator = call.isDecomposable()
                         ? Accumulators.create(call)
                         : new SortedInputAccumulator(call, binding.getArgumentTypes(), driver);
-                statesByCall.put(callIndex, new CallState(accumulator, binding, layout.stateColumns[callIndex]));
+                statesByCall.put(callIndex, new CallState(call, accumulator, binding, layout.stateColumns[callIndex]));
             }
         }
         states = statesByCall.values().toArray(new CallState[0]);
@@ -165,12 +166,7 @@ final class GroupTable {
         if (layout.hasStateInput) {
             return batch;
         }
-        for (CallState state : states) {
-            state.accumulator.clear();
-            state.accumulator.growGroups(batch.rowCount());
-            state.binding.addRows(state.accumulator, Selections.getIdentity(), batch);
-        }
-        Batch rows = createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
+        Batch rows = createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), batch.rowCount(), state -> convertToStates(state, batch));
         for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
             List<Integer> arguments =
                     layout.calls.get(set.callIndexes().getFirst()).argumentColumns();
@@ -315,7 +311,7 @@ final class GroupTable {
     }
 
     private BatchReader readStateRows() {
-        return readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
+        return readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), count, state -> ((MergeableAccumulator) state.accumulator).getStates(startGroup, count)));
     }
 
     private BatchReader readGroups(RangeReader.RangeFunction function) {
@@ -364,10 +360,34 @@ final class GroupTable {
         return new Vector[] {new LongVector(presetKeys.buffer, null)};
     }
 
-    private Batch createStateRows(Vector[] keyColumns, int startGroup, int count) {
+    private static Vector[] convertToStates(CallState state, Batch batch) {
+        AggregateCall call = state.call;
+        if (call.filterColumn() == AggregateCall.NO_FILTER) {
+            if (call.argumentColumns().isEmpty()) {
+                return new Vector[] {ConstantVectors.ONES};
+            }
+            if (isArgumentOwnState(call)) {
+                return new Vector[] {batch.getColumn(call.argumentColumns().getFirst())};
+            }
+        }
+        state.accumulator.clear();
+        state.accumulator.growGroups(batch.rowCount());
+        state.binding.addRows(state.accumulator, Selections.getIdentity(), batch);
+        return ((MergeableAccumulator) state.accumulator).getStates(0, batch.rowCount());
+    }
+
+    private static boolean isArgumentOwnState(AggregateCall call) {
+        return switch (call.function()) {
+            case MIN, MAX -> true;
+            case SUM -> call.resultType().hasFixedScale() || call.resultType().getRepresentation() == call.argumentTypes().getFirst().getRepresentation();
+            default -> false;
+        };
+    }
+
+    private Batch createStateRows(Vector[] keyColumns, int count, Function<CallState, Vector[]> stateReader) {
         Vector[] columns = Arrays.copyOf(keyColumns, layout.stateRowTypes.size());
         for (CallState state : states) {
-            Vector[] stateVectors = ((MergeableAccumulator) state.accumulator).getStates(startGroup, count);
+            Vector[] stateVectors = stateReader.apply(state);
             System.arraycopy(stateVectors, 0, columns, state.stateColumns[0], stateVectors.length);
         }
         for (int column = columns.length - 1; column >= 0 && columns[column] == null; column--) {

@@ -55,6 +55,7 @@ public final class CollectedValues {
     private final List<SortedInputAccumulator> sortedEntries = new ArrayList<>();
 
     private GroupedValues values;
+private long lookupCount;
     private boolean areValuesPrimitive = true;
     private long[] wideGroups = {};
 
@@ -247,9 +248,17 @@ public final class CollectedValues {
         areValuesPrimitive &= columns[0] instanceof LongVector || columns[0] instanceof DoubleVector;
         if ((bypass == null && !definition.isCounted()) || !sampler.skipRows(count)) {
             long previousCount = values.getEntryCount();
+            int previousValueCount = values.getNumberedValueCount();
             values.addValues(groups, columns, count);
+            lookupCount += count;
             if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
-                sampler.recordLookups(count, values.getEntryCount() - previousCount);
+                int valueCount = values.getNumberedValueCount();
+                boolean shouldEmpty = sampler.recordLookups(
+                        count, values.getEntryCount() - previousCount, valueCount - previousValueCount, (double) valueCount / (double) lookupCount);
+                if (shouldEmpty && bypass != null) {
+                    values.readRows(bypass);
+                    values = createValues();
+                }
             }
             if (bypass == null && values instanceof DistinctValues distinct) {
                 distinct.deferLookupsIfLarge();
@@ -286,6 +295,7 @@ public final class CollectedValues {
     }
 
     private GroupedValues createValues() {
+lookupCount = 0;
         List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());
         return definition.isCounted() ? new CountedValues(valueTypes) : new DistinctValues(valueTypes);
     }

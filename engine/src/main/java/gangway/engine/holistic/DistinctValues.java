@@ -56,6 +56,11 @@ final class DistinctValues implements GroupedValues {
     }
 
     @Override
+    public int getNumberedValueCount() {
+        return entries.getNumberedValueCount();
+    }
+
+    @Override
     public long getEntryCount() {
         return entries.getEntryCount();
     }

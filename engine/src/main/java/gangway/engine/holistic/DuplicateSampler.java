@@ -12,7 +12,10 @@ final class DuplicateSampler {
     /** A lookup costs about a quarter of what a later step spends on the row. */
     static final double MAX_NEW_FRACTION = 0.75;
 
-    private int sampledRowCount;
+    private static final double MIN_STEADY_GROWTH_RATIO = 0.92;
+
+private int sampledRowCount;
+private int newValueCount;
     private long newEntryCount;
     private int remainingSkipCount;
 
@@ -23,13 +26,24 @@ final class DuplicateSampler {
         return isSkipping;
     }
 
-    void recordLookups(int rowCount, long addedEntryCount) {
+    /**
+     * Counts lookups in a set that has outgrown the CPU cache, and returns whether it had better be emptied. That is so if
+     * new values arrive as often as they did at first, because then only adjacent rows repeat.
+     *
+     * @param valuesPerRow the set's values for each of its lookups so far
+     */
+    boolean recordLookups(int rowCount, long addedEntryCount, int addedValueCount, double valuesPerRow) {
         sampledRowCount += rowCount;
         newEntryCount += addedEntryCount;
-        if (sampledRowCount >= SAMPLE_ROW_COUNT) {
-            remainingSkipCount = newEntryCount > MAX_NEW_FRACTION * sampledRowCount ? SKIPPED_ROW_COUNT : 0;
-            sampledRowCount = 0;
-            newEntryCount = 0;
+        newValueCount += addedValueCount;
+        if (sampledRowCount < SAMPLE_ROW_COUNT) {
+            return false;
         }
+        remainingSkipCount = newEntryCount > MAX_NEW_FRACTION * sampledRowCount ? SKIPPED_ROW_COUNT : 0;
+        boolean isGrowthSteady = newValueCount > Math.max(1 - MAX_NEW_FRACTION, MIN_STEADY_GROWTH_RATIO * valuesPerRow) * sampledRowCount;
+        sampledRowCount = 0;
+        newEntryCount = 0;
+        newValueCount = 0;
+        return isGrowthSteady && remainingSkipCount == 0;
     }
 }

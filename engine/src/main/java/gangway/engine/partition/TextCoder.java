@@ -22,13 +22,18 @@ final class TextCoder {
     private static final int MAX_ENTRY_COUNT = 1 << 15;
     private static final long MAX_COLUMN_BYTES = 2 << 20;
 
+    /** Beyond the trial, a table that grows faster than this has too many strings that rarely repeat. */
+    private static final long MAX_BYTES_PER_ROW = 4;
+
+    private static final long TRIAL_BYTES = 512 << 10;
+
     /** Null for a column that is not, or no longer, encoded. */
     private final @Nullable TextKeyEncoder[] encoders;
 
     private final @Nullable Dictionary[] dictionaries;
     private final long[] retainedBytes;
     private List<DataType> encodedTypes;
-    private boolean isStarted;
+    private long rowCount;
 
     TextCoder(List<DataType> types) {
         encodedTypes = types;
@@ -54,13 +59,13 @@ final class TextCoder {
     Batch encodeBatch(Batch batch, boolean hasMemory) {
         Vector[] columns = batch.columns().clone();
         for (int index = 0; index < columns.length; index++) {
-            if (!isStarted
+            if (rowCount == 0
                     && columns[index] instanceof DictionaryVector text
                     && text.dictionary().getSize() <= MAX_ENTRY_COUNT) {
                 setEncoder(index, new TextKeyEncoder());
             }
             TextKeyEncoder encoder = encoders[index];
-            if (encoder != null && (!hasMemory || retainedBytes[index] > MAX_COLUMN_BYTES)) {
+            if (encoder != null && (!hasMemory || retainedBytes[index] > Math.min(MAX_COLUMN_BYTES, TRIAL_BYTES + MAX_BYTES_PER_ROW * rowCount))) {
                 setEncoder(index, null);
             } else if (encoder != null) {
                 columns[index] = encoder.encodeValues(columns[index], batch.rowCount());
@@ -68,7 +73,7 @@ final class TextCoder {
                 retainedBytes[index] = encoder.getRetainedBytes();
             }
         }
-        isStarted = true;
+        rowCount += batch.rowCount();
         return new Batch(batch.rowCount(), columns);
     }
 

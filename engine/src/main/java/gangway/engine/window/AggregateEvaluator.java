@@ -10,23 +10,28 @@ import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregate over each row's frame. Each distinct frame of a batch is one group of the accumulator, and gets its
  * state from a {@link SlidingAggregate} if possible, and otherwise from a {@link SegmentTree}. A function without a mergeable
- * state, whose result is as large as its frame, reads the frame's rows directly.
+ * state, whose result is as large as its frame, reads the frame's rows directly, as any does for a short frame.
  */
 final class AggregateEvaluator implements WindowEvaluator {
-    private final RowCursor cursor;
+    private static final int MAX_DIRECT_ROW_COUNT = 32;
+
+private final RowCursor cursor;
     private final FrameRanges frame;
     private final Accumulator accumulator;
     private final MemoryReservation memory;
     private final @Nullable SlidingAggregate sliding;
-    private final @Nullable SegmentTree tree;
+    private final Supplier<SegmentTree> treeFactory;
     private final RangeFeeder rowFeeder;
     private final Gatherer gatherer;
-    private int[] groups = {};
+    private @Nullable SegmentTree tree;
+private int[] groups = {};
     private int[] groupStarts = {};
     private int[] groupEnds = {};
 
@@ -39,9 +44,7 @@ final class AggregateEvaluator implements WindowEvaluator {
         sliding = pages instanceof ResidentRows rows && !frame.hasExclusion()
                 ? SlidingAggregate.createIfSuitable(call, rows)
                 : null;
-        tree = sliding == null && accumulator instanceof MergeableAccumulator mergeable
-                ? new SegmentTree(call, mergeable, pages, driver)
-                : null;
+        treeFactory = () -> new SegmentTree(call, (MergeableAccumulator) accumulator, pages, driver);
         rowFeeder = RangeFeeder.bindArguments(pages, call, (rowGroups, arguments, rowCount) -> {
             accumulator.addValues(rowGroups, arguments, rowCount);
             memory.resize(accumulator.getRetainedBytes());
@@ -54,6 +57,10 @@ final class AggregateEvaluator implements WindowEvaluator {
     public Vector evaluateBatch() {
         frame.moveToBatch();
         int groupCount = groupEqualFrames(frame.getBatchStarts(), frame.getBatchEnds(), cursor.count);
+        if (tree == null && sliding == null && accumulator instanceof MergeableAccumulator
+                && IntStream.range(0, groupCount).anyMatch(group -> groupEnds[group] - groupStarts[group] > MAX_DIRECT_ROW_COUNT)) {
+            tree = treeFactory.get();
+        }
         accumulator.clear();
         accumulator.growGroups(groupCount);
         if (sliding == null) {

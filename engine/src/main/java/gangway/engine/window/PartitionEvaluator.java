@@ -87,7 +87,7 @@ final class PartitionEvaluator {
         Batch rows = input;
         for (int index = 0; index < windows.size(); index++) {
             PlanNode.Window window = windows.get(index);
-            if (PartitionTotals.canEvaluate(window)) {
+            if (window.aggregatesWholePartitions()) {
                 PartitionTotals totals =
                         new PartitionTotals(window, types.subList(0, rows.columns().length), rows, driver);
                 if (index < windows.size() - 1) {

@@ -16,7 +16,6 @@ import gangway.engine.vector.Columns;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.WindowCall;
-import gangway.plan.node.WindowFrame;
 import java.util.List;
 
 /**
@@ -40,13 +39,7 @@ final class PartitionTotals {
         gatherer = new BatchGatherer(Lists.transform(node.calls(), WindowCall::resultType));
     }
 
-    static boolean canEvaluate(PlanNode.Window node) {
-        return node.orderBy().isEmpty()
-                && node.calls().stream()
-                        .allMatch(call -> call instanceof WindowCall.Aggregated aggregated
-                                && aggregated.call().isDecomposable()
-                                && coversPartition(call.frame()));
-    }
+    
 
     /** Returns the results of {@code count} rows from {@code startRow}, valid until the next call. */
     Vector[] getResults(int startRow, int count) {
@@ -86,12 +79,5 @@ final class PartitionTotals {
         return results.build();
     }
 
-    /** Without an order, all rows of a partition are peers. */
-    private static boolean coversPartition(WindowFrame frame) {
-        return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
-                && frame.start().kind() == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
-                && (frame.end().kind() == WindowFrame.BoundKind.UNBOUNDED_FOLLOWING
-                        || (frame.mode() != WindowFrame.Mode.ROWS
-                                && frame.end().kind() == WindowFrame.BoundKind.CURRENT_ROW));
-    }
+    
 }

@@ -6,7 +6,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
-import gangway.columnar.TextVector;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.GroupedRowConsumer;
@@ -83,7 +83,7 @@ class DistinctValuesTest {
 
         List<String> actual = new ArrayList<>();
         first.readEntries(true, (groups, columns, count) -> IntStream.range(0, count)
-                .forEach(index -> actual.add(groups[index] + ((TextVector) columns[0]).getString(index))));
+                .forEach(index -> actual.add(groups[index] + (String) Values.getValue(DataType.TEXT, columns[0], index))));
         assertThat(actual).hasSameSizeAs(expected);
         assertThat(new HashSet<>(actual)).isEqualTo(expected);
     }

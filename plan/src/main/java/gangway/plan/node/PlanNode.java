@@ -224,6 +224,14 @@ public sealed interface PlanNode {
     /** Sorts each partition by {@code orderBy}, and appends one column for each call. */
     record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls)
             implements Unary {
+        /** Returns whether each call is a decomposable aggregate of all rows of the partition. */
+        public boolean aggregatesWholePartitions() {
+            return orderBy.isEmpty()
+                    && calls.stream()
+                            .allMatch(call -> call instanceof WindowCall.Aggregated aggregated
+                                    && aggregated.call().isDecomposable()
+                                    && call.frame().coversUnorderedPartition());
+        }
         @Override
         public List<DataType> getOutputTypes() {
             return appendTypes(input.getOutputTypes(), calls.stream().map(WindowCall::resultType));

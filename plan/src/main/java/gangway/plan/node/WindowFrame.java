@@ -49,6 +49,13 @@ public record WindowFrame(Mode mode, Bound start, Bound end, Exclusion exclusion
         }
     }
 
+    /** Returns whether this frame is the whole partition in a window without an order, whose rows are all peers. */
+    boolean coversUnorderedPartition() {
+        return exclusion == Exclusion.NO_OTHERS
+                && start.kind == BoundKind.UNBOUNDED_PRECEDING
+                && (end.kind == BoundKind.UNBOUNDED_FOLLOWING || (mode != Mode.ROWS && end.kind == BoundKind.CURRENT_ROW));
+    }
+
     WindowFrame mapOffsets(UnaryOperator<Expression> mapper) {
         return new WindowFrame(mode, start.mapOffset(mapper), end.mapOffset(mapper), exclusion);
     }

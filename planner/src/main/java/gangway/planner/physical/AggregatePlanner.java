@@ -27,9 +27,12 @@ final class AggregatePlanner {
         JoinTree tree = new JoinEnumerator(graph, aggregation).findBestTree();
         JoinAssembler assembler = new JoinAssembler(aggregation.measures());
         if (!tree.isAggregated()) {
-            Subplan input =
-                    assembler.assembleTree(tree, aggregation.getInputs()).addProjection(aggregation.getInputs());
-            return aggregateRows(input, aggregation.withInputs(input.columns()));
+            // A constant such as a percentile's fraction is added after any exchange of the rows.
+            List<Expression> inputs = aggregation.getInputs().stream()
+                    .filter(input -> !(input instanceof Expression.Constant) || aggregation.isDecomposable() || aggregation.keys().contains(input))
+                    .toList();
+            Subplan rows = assembler.assembleTree(tree, inputs).addProjection(inputs);
+            return aggregateRows(rows, aggregation.mapInputs(input -> inputs.contains(input) ? rows.columns().get(inputs.indexOf(input)) : input));
         }
         Subplan joined = assembler.assembleTree(tree, aggregation.keys());
         Subplan states =

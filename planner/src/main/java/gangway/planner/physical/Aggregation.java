@@ -89,7 +89,7 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         return mapInputs(input -> QueryNodes.substituteColumns(input, replacements));
     }
 
-    private Aggregation mapInputs(UnaryOperator<Expression> mapper) {
+    Aggregation mapInputs(UnaryOperator<Expression> mapper) {
         return new Aggregation(
                 keys.stream().map(mapper).toList(),
                 measures.stream().map(measure -> measure.mapInputs(mapper)).toList());

@@ -36,7 +36,7 @@ final class WindowPlanner {
     private WindowPlanner() {}
 
     /** A window whose column indexes are positions in the input of the lowest one. */
-    private record BoundWindow(List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls) {}
+    record BoundWindow(List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls) {}
 
     /** Returns a plan of at least {@code fields} of {@code top}. It may omit rows that fail one of {@code conjuncts}. */
     static PlannedRel planWindows(RelPlanner planner, Window top, BitSet fields, List<Expression> conjuncts) {
@@ -60,6 +60,10 @@ final class WindowPlanner {
                 .toList();
 
         Subplan plan = planner.planExpressions(input, operands.getExpressions());
+        Subplan joined = WindowTotalsPlanner.planIfCheaper(planner, input, plan, boundWindows);
+        if (joined != null) {
+            return PlannedRel.of(joined, retained, results);
+        }
         if (windows.size() == 1) {
             plan = addRankLimit(plan, boundWindows.getFirst(), results, conjuncts);
         }
