@@ -61,9 +61,8 @@ public final class BatchDecoder {
             byte tag = input.get();
             boolean[] flags = tag >= BatchEncoder.NULL_LONGS || input.get() == 0 ? null : readNulls(input, rowCount);
             return switch (tag) {
-                case BatchEncoder.NULL_LONGS -> ConstantVectors.getNulls(DataType.BIGINT);
-                case BatchEncoder.NULL_DOUBLES -> ConstantVectors.getNulls(DataType.DOUBLE);
-                case BatchEncoder.NULL_TEXT -> ConstantVectors.getNulls(DataType.TEXT);
+                case BatchEncoder.NULL_LONGS, BatchEncoder.NULL_DOUBLES, BatchEncoder.NULL_TEXT ->
+                    createNulls(tag, rowCount);
                 case BatchEncoder.LONGS -> new LongVector(readLongs(input, rowCount), flags);
                 case BatchEncoder.DOUBLES -> new DoubleVector(readDoubles(input, rowCount), flags);
                 case BatchEncoder.TEXT -> {
@@ -79,6 +78,23 @@ public final class BatchDecoder {
                 case BatchEncoder.OBJECTS -> new ObjectVector(readObjects(input, rowCount), flags);
                 default -> throw new IllegalArgumentException("unknown column tag " + tag);
             };
+        }
+
+        /** Returns a vector that {@link ConstantVectors#isConstantNull} recognizes. */
+        private Vector createNulls(byte tag, int rowCount) {
+            nulls = Buffers.ensureCapacity(nulls, Batch.MAX_ROW_COUNT);
+            Arrays.fill(nulls, true);
+            if (tag == BatchEncoder.NULL_LONGS) {
+                longs = Buffers.ensureCapacity(longs, rowCount);
+                return new LongVector(longs, nulls);
+            }
+            if (tag == BatchEncoder.NULL_DOUBLES) {
+                doubles = Buffers.ensureCapacity(doubles, rowCount);
+                return new DoubleVector(doubles, nulls);
+            }
+            ints = Buffers.ensureCapacity(ints, rowCount + 1);
+            Arrays.fill(ints, 0, rowCount + 1, 0);
+            return new TextVector(new byte[0], ints, nulls);
         }
 
         private boolean[] readNulls(ByteBuffer input, int rowCount) {

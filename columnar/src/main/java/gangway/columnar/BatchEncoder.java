@@ -39,7 +39,7 @@ public final class BatchEncoder {
     static final byte NULL_LONGS = 7;
 
     static final byte NULL_TEXT = 8;
-static final byte NULL_DOUBLES = 9;
+    static final byte NULL_DOUBLES = 9;
 
     /** A larger dictionary would need a large map, and few of a batch's rows share an entry. */
     private static final int MAX_COMPACTED_ENTRIES_PER_ROW = 32;
@@ -66,7 +66,7 @@ static final byte NULL_DOUBLES = 9;
         boolean isAllNull = nulls != null && ConstantVectors.areAllSet(nulls, rowCount);
         switch (column) {
             case LongVector _ when isAllNull -> writeTag(NULL_LONGS);
-case DoubleVector _ when isAllNull -> writeTag(NULL_DOUBLES);
+            case DoubleVector _ when isAllNull -> writeTag(NULL_DOUBLES);
             case TextVector _, DictionaryVector _ when isAllNull -> writeTag(NULL_TEXT);
             case LongVector vector -> {
                 writeHeader(LONGS, nulls, rowCount);

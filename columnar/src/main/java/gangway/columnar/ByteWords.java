@@ -82,7 +82,21 @@ public final class ByteWords {
         return difference == 0;
     }
 
-    
+    /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}, and faster if the ranges differ early. */
+    public static int compareRanges(
+            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+        int length = Math.min(leftLength, rightLength);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long difference = readWord(left, leftOffset + offset) ^ readWord(right, rightOffset + offset);
+            if (difference != 0) {
+                int mismatch = offset + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+                return mismatch < length
+                        ? Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch])
+                        : leftLength - rightLength;
+            }
+        }
+        return leftLength - rightLength;
+    }
 
     private static long hashHalfBlock(long seed, byte[] bytes, int start, int last) {
         return mixWords(seed ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates copies of the values of one column. Unlike a {@link VectorBuilder}, it keeps dictionary encoding. */
 public final class ColumnBuffer {
     private static final int MAX_BYTES_PER_ENTRY = 32;
-private static final int MAX_UNUSED_ENTRY_COUNT = 128;
+    private static final int MAX_UNUSED_ENTRY_COUNT = 128;
 
     /** The first dictionary is referred to, and not copied, if it has up to this size. */
     private static final int MAX_SHARED_BYTES = 1 << 20;
@@ -28,9 +28,6 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
     private int[] codes = {};
     private boolean @Nullable [] nulls;
     private int rowCount;
-
-    /** While this equals {@link #rowCount}, all rows came from constant NULL vectors, and none is stored. */
-    private int deferredNullCount;
 
     /** Source dictionaries are copied whole while they total {@code maxEntryCount} entries, and then row by row. */
     ColumnBuffer(DataType type, int maxEntryCount, int expectedRowCount) {
@@ -66,16 +63,14 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
             return;
         }
         if (ConstantVectors.isConstantNull(source) && lastDictionary == null) {
-            deferredNullCount += count;
+            values.appendNulls(count);
             rowCount += count;
-            if (deferredNullCount < rowCount || maxEntryCount == 0 || rowCount > Batch.MAX_ROW_COUNT) {
-                storeDeferredNulls();
-            }
             return;
         }
-        storeDeferredNulls();
         Dictionary dictionary = source instanceof DictionaryVector encoded ? encoded.dictionary() : null;
-        if (isDictionaryShared && !requireNonNull(lastDictionary).equals(dictionary) && !canCopy(lastDictionary, 0, rowCount)) {
+        if (isDictionaryShared
+                && !requireNonNull(lastDictionary).equals(dictionary)
+                && !canCopy(lastDictionary, 0, rowCount)) {
             values.appendRange(build(), 0, rowCount);
             dropDictionary();
         }
@@ -111,15 +106,13 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
     /** Appends a boxed value to a buffer that keeps no dictionary. */
     void appendValue(@Nullable Object value) {
         checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
-        storeDeferredNulls();
+
         values.appendValue(value);
         rowCount++;
     }
 
     public Vector build() {
-        if (deferredNullCount > 0) {
-            return ConstantVectors.getNulls(values.getType());
-        }
+
         if (lastDictionary == null) {
             return values.build();
         }
@@ -137,7 +130,6 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
         }
         dropDictionary();
         rowCount = 0;
-        deferredNullCount = 0;
     }
 
     public long getRetainedBytes() {
@@ -180,7 +172,9 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
     }
 
     private boolean canCopy(Dictionary dictionary, int entryCount, int referringRowCount) {
-        return (maxEntryCount == Integer.MAX_VALUE || dictionary.getSize() <= MAX_UNUSED_ENTRY_COUNT + referringRowCount) && dictionary.getSize() <= maxEntryCount - entryCount
+        return (maxEntryCount == Integer.MAX_VALUE
+                        || dictionary.getSize() <= MAX_UNUSED_ENTRY_COUNT + referringRowCount)
+                && dictionary.getSize() <= maxEntryCount - entryCount
                 && dictionary.getByteCount() <= (long) maxEntryCount * MAX_BYTES_PER_ENTRY;
     }
 
@@ -188,13 +182,6 @@ private static final int MAX_UNUSED_ENTRY_COUNT = 128;
         lastDictionary = null;
         isDictionaryShared = false;
         nulls = null;
-    }
-
-    private void storeDeferredNulls() {
-        if (deferredNullCount > 0) {
-            values.appendNulls(deferredNullCount);
-            deferredNullCount = 0;
-        }
     }
 
     private void copySharedDictionary() {

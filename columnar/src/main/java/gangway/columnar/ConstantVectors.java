@@ -17,8 +17,8 @@ public final class ConstantVectors {
             new int[Batch.MAX_ROW_COUNT],
             new Dictionary((TextVector) createNulls(DataType.TEXT), 1),
             NULL_LONGS.nulls());
-    private static final Vector NULL_DOUBLES = createNulls(DataType.DOUBLE);
-private static final Map<TypeKind, Vector> NULLS_BY_KIND = new ConcurrentHashMap<>();
+
+    private static final Map<TypeKind, Vector> NULLS_BY_KIND = new ConcurrentHashMap<>();
 
     private ConstantVectors() {}
 
@@ -26,17 +26,14 @@ private static final Map<TypeKind, Vector> NULLS_BY_KIND = new ConcurrentHashMap
         if (type.getRepresentation() == TypeKind.Representation.LONG || type.hasFixedScale()) {
             return NULL_LONGS;
         }
-        return switch (type.getRepresentation()) {
-            case TEXT -> NULL_TEXTS;
-            case DOUBLE -> NULL_DOUBLES;
-            case LONG, NUMERIC, OBJECT -> NULLS_BY_KIND.computeIfAbsent(type.kind(), _ -> createNulls(type));
-        };
+        return type.getRepresentation() == TypeKind.Representation.TEXT
+                ? NULL_TEXTS
+                : NULLS_BY_KIND.computeIfAbsent(type.kind(), _ -> createNulls(type));
     }
 
-    /** Returns whether {@code vector} is the result of {@link #getNulls} for longs, doubles or text, without reading a row. */
-    @SuppressWarnings("ReferenceEquality")
+    /** Returns whether {@code vector} has exactly one batch of NULL flags, all set, so that its row count does not matter. */
     public static boolean isConstantNull(Vector vector) {
-        return vector == NULL_LONGS || vector == NULL_DOUBLES || vector == NULL_TEXTS;
+        return Arrays.equals(vector.nulls(), NULL_LONGS.nulls());
     }
 
     /** Returns whether the first {@code count} {@code flags} are set, and few enough for a constant vector. */

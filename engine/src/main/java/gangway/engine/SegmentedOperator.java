@@ -80,7 +80,9 @@ final class SegmentedOperator extends StreamingOperator {
                     .map(column -> requireNonNull(outputByInput.get(column)))
                     .toList();
         }
-        return node instanceof PlanNode.Window window && !window.orderBy().isEmpty() && columns.containsAll(window.partitionColumns())
+        return node instanceof PlanNode.Window window
+                        && !window.orderBy().isEmpty()
+                        && columns.containsAll(window.partitionColumns())
                 ? window.partitionColumns()
                 : List.of();
     }

@@ -172,7 +172,12 @@ final class StepPlanner {
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
                 SharedWindow windows = new SharedWindow(window, usedColumnsByWindow.get(window));
-                addKeyedOperation(windows.getInput(), windows.getCommonColumns(), List.of(), output -> windows.createOperation(resources, output), consumer);
+                addKeyedOperation(
+                        windows.getInput(),
+                        windows.getCommonColumns(),
+                        List.of(),
+                        output -> windows.createOperation(resources, output),
+                        consumer);
             }
             case PlanNode.RankLimit limit -> addRankLimit(limit, filters, consumer);
             case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), sort.offset(), SharedSort.NO_LIMIT, consumer);
@@ -328,33 +333,48 @@ final class StepPlanner {
         GroupJoin groupJoin = recursion == null && groupedProbe == null ? GroupJoin.tryCreate(node, resources) : null;
 
         if (groupJoin == null && groupedProbe == null) {
-            addKeyedOperation(node.input(), groupColumns, inputFilters, output -> SharedAggregation.create(layout, resources, output), consumer);
+            addKeyedOperation(
+                    node.input(),
+                    groupColumns,
+                    inputFilters,
+                    output -> SharedAggregation.create(layout, resources, output),
+                    consumer);
             return;
         }
         BlockingOperation fallback = SharedAggregation.create(layout, resources, consumer);
         if (groupJoin == null) {
- addNode(node.input(), inputFilters, driver -> requireNonNull(groupedProbe).createCollector(fallback.collector(), driver));
-} else {
-groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
-        addNode(node.input(), inputFilters, driver -> groupJoin.createCollector(fallback.collector(), driver));
-        addStep(_ -> groupJoin.startOutput(consumer));
-        addStep(Step.createSerial(_ -> groupJoin.releaseGroups()));
-}
+            addNode(
+                    node.input(),
+                    inputFilters,
+                    driver -> requireNonNull(groupedProbe).createCollector(fallback.collector(), driver));
+        } else {
+            groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
+            addNode(node.input(), inputFilters, driver -> groupJoin.createCollector(fallback.collector(), driver));
+            addStep(_ -> groupJoin.startOutput(consumer));
+            addStep(Step.createSerial(_ -> groupJoin.releaseGroups()));
+        }
         fallback.outputSteps().forEach(this::addStep);
     }
 
     /** Adds an operation in which rows that differ in {@code keyColumns} do not affect each other. */
     private void addKeyedOperation(
-            PlanNode input, List<Integer> keyColumns, List<RuntimeFilter> inputFilters,
-            Function<OperatorFactory, BlockingOperation> factory, OperatorFactory consumer) {
+            PlanNode input,
+            List<Integer> keyColumns,
+            List<RuntimeFilter> inputFilters,
+            Function<OperatorFactory, BlockingOperation> factory,
+            OperatorFactory consumer) {
         // A recursion may store its input in another order.
-        List<Integer> adjacentKey = recursion == null ? SegmentedOperator.findAdjacentKey(input, keyColumns) : List.of();
+        List<Integer> adjacentKey =
+                recursion == null ? SegmentedOperator.findAdjacentKey(input, keyColumns) : List.of();
         if (adjacentKey.isEmpty()) {
             BlockingOperation operation = factory.apply(consumer);
             addNode(input, inputFilters, operation.collector());
             operation.outputSteps().forEach(this::addStep);
         } else {
-            addNode(input, inputFilters, driver -> new SegmentedOperator(input.getOutputTypes(), adjacentKey, factory, consumer, driver));
+            addNode(
+                    input,
+                    inputFilters,
+                    driver -> new SegmentedOperator(input.getOutputTypes(), adjacentKey, factory, consumer, driver));
         }
     }
 

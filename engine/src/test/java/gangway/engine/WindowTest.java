@@ -101,18 +101,29 @@ class WindowTest {
     @MethodSource("generateSeeds")
     void aggregatesWholePartitionsWithoutAnOrder(int seed) {
         Random random = new Random(KeyHash.hashLong(seed));
-        List<List<Object>> rows = TestRows.drawRows(random, TestRows.TYPES, random.nextInt(seed % 10 == 0 ? 5000 : 90), 25);
-        List<Integer> partitionColumns = random.ints(random.nextInt(3), 0, TestRows.TYPES.size()).distinct().boxed().toList();
-        AggregateCall call = Stream.generate(() -> ReferenceAggregates.drawCall(random)).filter(AggregateCall::isDecomposable).findFirst().orElseThrow();
+        List<List<Object>> rows =
+                TestRows.drawRows(random, TestRows.TYPES, random.nextInt(seed % 10 == 0 ? 5000 : 90), 25);
+        List<Integer> partitionColumns = random.ints(random.nextInt(3), 0, TestRows.TYPES.size())
+                .distinct()
+                .boxed()
+                .toList();
+        AggregateCall call = Stream.generate(() -> ReferenceAggregates.drawCall(random))
+                .filter(AggregateCall::isDecomposable)
+                .findFirst()
+                .orElseThrow();
         List<List<Object>> expected = new ArrayList<>();
-        for (List<List<Object>> partition : TestRows.groupRows(rows, partitionColumns).values()) {
+        for (List<List<Object>> partition :
+                TestRows.groupRows(rows, partitionColumns).values()) {
             List<Object> total = TestRows.createRow(ReferenceAggregates.computeResult(call, partition));
             partition.forEach(row -> expected.add(TestRows.concatenateRows(row, total)));
         }
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
 
         List<List<Object>> actual = host.runPlan(new PlanNode.Window(
-                host.addTable(TestRows.TYPES, rows), partitionColumns, List.of(), List.of(new WindowCall.Aggregated(call, WindowFrame.DEFAULT))));
+                host.addTable(TestRows.TYPES, rows),
+                partitionColumns,
+                List.of(),
+                List.of(new WindowCall.Aggregated(call, WindowFrame.DEFAULT))));
 
         TestRows.assertSameRowsInAnyOrder(actual, expected);
     }
@@ -121,22 +132,31 @@ class WindowTest {
     @ParameterizedTest
     @EnumSource
     void keepsPartitionsWholeInTheOperatorsAboveAWindow(TestHost.Mode mode) {
-        List<List<Object>> rows = TestRows.createRows(90_000, index -> TestRows.createRow(index % 3 == 0 ? null : "key " + index % 701, index));
+        List<List<Object>> rows = TestRows.createRows(
+                90_000, index -> TestRows.createRow(index % 3 == 0 ? null : "key " + index % 701, index));
         TestHost host = new TestHost(mode);
         AggregateCall count = new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
         List<WindowCall> calls = List.of(new WindowCall.Aggregated(count, WindowFrame.DEFAULT));
         PlanNode sorted = new PlanNode.Window(
-                host.addTable(List.of(DataType.TEXT, DataType.BIGINT), rows), List.of(0), List.of(new SortKey(1, false, false)), calls);
+                host.addTable(List.of(DataType.TEXT, DataType.BIGINT), rows),
+                List.of(0),
+                List.of(new SortKey(1, false, false)),
+                calls);
         PlanNode swapped = new PlanNode.Project(
-                sorted, List.of(new Expression.ColumnReference(2, DataType.BIGINT), new Expression.ColumnReference(0, DataType.TEXT)));
+                sorted,
+                List.of(
+                        new Expression.ColumnReference(2, DataType.BIGINT),
+                        new Expression.ColumnReference(0, DataType.TEXT)));
         PlanNode sizes = new PlanNode.Window(swapped, List.of(1), List.of(new SortKey(1, false, false)), calls);
 
-        List<List<Object>> actual = host.runPlan(new PlanNode.Aggregate(sizes, PlanNode.Aggregate.Step.SINGLE, List.of(1, 2), List.of(count)));
+        List<List<Object>> actual = host.runPlan(
+                new PlanNode.Aggregate(sizes, PlanNode.Aggregate.Step.SINGLE, List.of(1, 2), List.of(count)));
 
         TestRows.assertSameRowsInAnyOrder(
                 actual,
                 TestRows.groupRows(rows, List.of(0)).values().stream()
-                        .map(group -> TestRows.createRow(group.getFirst().getFirst(), (long) group.size(), (long) group.size()))
+                        .map(group -> TestRows.createRow(
+                                group.getFirst().getFirst(), (long) group.size(), (long) group.size()))
                         .toList());
     }
 

@@ -10,7 +10,7 @@ public final class CopyLoops {
     public static final int PADDING_BYTES = 192;
 
     /** A shorter range is copied as if it had this length. */
-public static final int SHORT_RANGE_BYTES = 64;
+    public static final int SHORT_RANGE_BYTES = 64;
 
     private CopyLoops() {}
 
@@ -18,7 +18,8 @@ public static final int SHORT_RANGE_BYTES = 64;
      * Copies row {@code rows[i]} of the source to the offset {@code targetOffsets[i]} of the target, for each {@code i} from
      * {@code start} up to {@code end}. Up to {@link #SHORT_RANGE_BYTES} bytes after each copy may change.
      */
-    public static void scatterRows(byte[] source, int[] sourceOffsets, int[] rows, int start, int end, byte[] target, int[] targetOffsets) {
+    public static void scatterRows(
+            byte[] source, int[] sourceOffsets, int[] rows, int start, int end, byte[] target, int[] targetOffsets) {
         int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
         for (int index = start; index < end; index++) {
             int offset = sourceOffsets[rows[index]];

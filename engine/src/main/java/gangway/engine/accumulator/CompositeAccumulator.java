@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Computes a result from several accumulators with one state column each, such as avg from a sum and a count. */
 abstract class CompositeAccumulator implements MergeableAccumulator {
     final MergeableAccumulator[] parts;
-final List<DataType> stateTypes;
+    final List<DataType> stateTypes;
     private final AggregateCall call;
 
     CompositeAccumulator(AggregateCall call, MergeableAccumulator... parts) {
         this.call = call;
-stateTypes = call.getStateTypes();
+        stateTypes = call.getStateTypes();
         this.parts = parts;
     }
 

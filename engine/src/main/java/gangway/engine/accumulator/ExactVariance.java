@@ -55,6 +55,8 @@ final class ExactVariance {
     private Decimal subtractProduct(Decimal value, long left, long right) {
         long low = left * right;
         return square.setValue(
-                value.getHigh() - Math.multiplyHigh(left, right) - Decimal.getBorrow(value.getLow(), low), value.getLow() - low, 0);
+                value.getHigh() - Math.multiplyHigh(left, right) - Decimal.getBorrow(value.getLow(), low),
+                value.getLow() - low,
+                0);
     }
 }

@@ -17,7 +17,7 @@ import java.util.Arrays;
  * <p>The state is the count, the sums, and the sums of squared deviations from the mean. The Youngs-Cramer recurrence
  * updates it without the cancellation that a plain sum of squares suffers.
  */
-final class MomentsAccumulator  implements MergeableAccumulator {
+final class MomentsAccumulator implements MergeableAccumulator {
     private static final int COUNT = 0;
     private static final int SUM_X = 1;
     private static final int SQUARES_X = 2;
@@ -80,7 +80,8 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         ReductionLoops.Bounds bounds = ReductionLoops.findBounds(groups, rowCount);
         int firstGroup = bounds.minimum();
         int batchGroupCount = bounds.maximum() - firstGroup + 1;
-        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) batchGroupCount) || !trySumBatch(groups, firstGroup, batchGroupCount, arguments, rowCount)) {
+        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) batchGroupCount)
+                || !trySumBatch(groups, firstGroup, batchGroupCount, arguments, rowCount)) {
             DoubleVector xs = (DoubleVector) arguments[arguments.length - 1];
             DoubleVector ys = (DoubleVector) arguments[0];
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -132,7 +133,10 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         }
         double magnitude = 0;
         for (int base = 0; base < sumCount; base += BATCH_SUM_COUNT) {
-            magnitude += sums[base + SQUARES_X] + sums[base + SQUARES_Y] + Math.abs(sums[base + SHIFT_X]) + Math.abs(sums[base + SHIFT_Y]);
+            magnitude += sums[base + SQUARES_X]
+                    + sums[base + SQUARES_Y]
+                    + Math.abs(sums[base + SHIFT_X])
+                    + Math.abs(sums[base + SHIFT_Y]);
         }
         return Double.isFinite(magnitude * Batch.MAX_ROW_COUNT);
     }
@@ -143,7 +147,7 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         sums[SQUARES_Y] -= sums[SUM_Y] * sums[SUM_Y] / sums[COUNT];
         sums[SUM_X] += sums[SHIFT_X] * sums[COUNT];
         sums[SUM_Y] += sums[SHIFT_Y] * sums[COUNT];
-        }
+    }
 
     private void loadState(int group) {
         System.arraycopy(states, group * stateLength, state, 0, stateLength);
@@ -170,13 +174,14 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         double deviationX = x * count - addChecked(state, SUM_X, x);
         if (!isPair) {
             addDeviation(state, SQUARES_X, deviationX * deviationX / Math.max(1, count * (count - 1)), deviationX);
-            return; }
+            return;
+        }
         double deviationY = y * count - addChecked(state, SUM_Y, y);
         double weight = 1 / Math.max(1, count * (count - 1));
         addDeviation(state, SQUARES_X, deviationX * deviationX * weight, deviationX);
         addDeviation(state, SQUARES_Y, deviationY * deviationY * weight, deviationY);
         addDeviation(state, PRODUCTS, deviationX * deviationY * weight, deviationX + deviationY);
-        }
+    }
 
     @Override
     public void addStates(int[] groups, Vector[] columns, int rowCount) {
@@ -256,7 +261,6 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         }
         addChecked(state, SUM_X, other[SUM_X]);
         state[COUNT] += other[COUNT];
-        
     }
 
     private static double computeDetermination(double[] state) {
@@ -275,6 +279,4 @@ final class MomentsAccumulator  implements MergeableAccumulator {
         state[index] = FloatSumAccumulator.addChecked(state[index], value);
         return state[index];
     }
-
-    
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class NumericVarianceAccumulator extends CompositeAccumulator {
     private final AggregateFunction function;
     private final Evaluator squares;
-private final ExactVariance arithmetic = new ExactVariance();
+    private final ExactVariance arithmetic = new ExactVariance();
     private final Decimal unboxedSum = new Decimal();
     private final Decimal result = new Decimal();
 
@@ -65,7 +65,10 @@ private final ExactVariance arithmetic = new ExactVariance();
 
     private boolean tryLoadState(Vector[] states, int column, int rowIndex, Decimal target) {
         if (states[column] instanceof LongVector(long[] values, boolean[] _)) {
-            target.setValue(values[rowIndex] >> 63, values[rowIndex], Math.max(0, stateTypes.get(column).scale()));
+            target.setValue(
+                    values[rowIndex] >> 63,
+                    values[rowIndex],
+                    Math.max(0, stateTypes.get(column).scale()));
         } else if (states[column] instanceof DecimalVector decimals) {
             target.loadRow(decimals, rowIndex);
         }

@@ -65,7 +65,14 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         int start = text.getStart(rowIndex);
         int length = text.getEnd(rowIndex) - start;
         if (!hasEqualImage
-                || sign * Arrays.compareUnsigned(text.bytes(), start, start + length, bytes, getOffset(range), getOffset(range) + (int) range)
+                || sign
+                                * Arrays.compareUnsigned(
+                                        text.bytes(),
+                                        start,
+                                        start + length,
+                                        bytes,
+                                        getOffset(range),
+                                        getOffset(range) + (int) range)
                         > 0) {
             int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
             System.arraycopy(text.bytes(), start, bytes, offset, length);

@@ -46,7 +46,8 @@ final class GroupTable {
 
     private record PresetKeys(BitmapKeyIndex index, KeyFinder finder, long[] buffer) {}
 
-    private record CallState(AggregateCall call,Accumulator accumulator, ArgumentBinding binding, int[] stateColumns) {}
+    private record CallState(
+            AggregateCall call, Accumulator accumulator, ArgumentBinding binding, int[] stateColumns) {}
 
     private final AggregationLayout layout;
     private final KeyNumbering keys;
@@ -166,7 +167,10 @@ final class GroupTable {
         if (layout.hasStateInput) {
             return batch;
         }
-        Batch rows = createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), batch.rowCount(), state -> convertToStates(state, batch));
+        Batch rows = createStateRows(
+                Columns.selectColumns(batch, layout.inputKeyColumns),
+                batch.rowCount(),
+                state -> convertToStates(state, batch));
         for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
             List<Integer> arguments =
                     layout.calls.get(set.callIndexes().getFirst()).argumentColumns();
@@ -311,7 +315,10 @@ final class GroupTable {
     }
 
     private BatchReader readStateRows() {
-        return readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), count, state -> ((MergeableAccumulator) state.accumulator).getStates(startGroup, count)));
+        return readGroups((startGroup, count) -> createStateRows(
+                getKeys(startGroup, count),
+                count,
+                state -> ((MergeableAccumulator) state.accumulator).getStates(startGroup, count)));
     }
 
     private BatchReader readGroups(RangeReader.RangeFunction function) {
@@ -379,7 +386,10 @@ final class GroupTable {
     private static boolean isArgumentOwnState(AggregateCall call) {
         return switch (call.function()) {
             case MIN, MAX -> true;
-            case SUM -> call.resultType().hasFixedScale() || call.resultType().getRepresentation() == call.argumentTypes().getFirst().getRepresentation();
+            case SUM ->
+                call.resultType().hasFixedScale()
+                        || call.resultType().getRepresentation()
+                                == call.argumentTypes().getFirst().getRepresentation();
             default -> false;
         };
     }

@@ -43,7 +43,8 @@ public final class SharedAggregation {
     }
 
     /** Returns an aggregation that pushes its results to {@code consumer}. */
-    public static BlockingOperation create(AggregationLayout layout, TaskResources resources, OperatorFactory consumer) {
+    public static BlockingOperation create(
+            AggregationLayout layout, TaskResources resources, OperatorFactory consumer) {
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         return new BlockingOperation(
                 aggregation::createCollector,
@@ -98,8 +99,6 @@ public final class SharedAggregation {
             output.finish();
         };
     }
-
-    
 
     private Operator createHashCollector(Driver driver) {
         collectorCount.incrementAndGet();

@@ -55,7 +55,7 @@ public final class CollectedValues {
     private final List<SortedInputAccumulator> sortedEntries = new ArrayList<>();
 
     private GroupedValues values;
-private long lookupCount;
+    private long lookupCount;
     private boolean areValuesPrimitive = true;
     private long[] wideGroups = {};
 
@@ -254,7 +254,10 @@ private long lookupCount;
             if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
                 int valueCount = values.getNumberedValueCount();
                 boolean shouldEmpty = sampler.recordLookups(
-                        count, values.getEntryCount() - previousCount, valueCount - previousValueCount, (double) valueCount / (double) lookupCount);
+                        count,
+                        values.getEntryCount() - previousCount,
+                        valueCount - previousValueCount,
+                        (double) valueCount / (double) lookupCount);
                 if (shouldEmpty && bypass != null) {
                     values.readRows(bypass);
                     values = createValues();
@@ -295,7 +298,7 @@ private long lookupCount;
     }
 
     private GroupedValues createValues() {
-lookupCount = 0;
+        lookupCount = 0;
         List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());
         return definition.isCounted() ? new CountedValues(valueTypes) : new DistinctValues(valueTypes);
     }

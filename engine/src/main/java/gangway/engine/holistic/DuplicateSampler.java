@@ -14,8 +14,8 @@ final class DuplicateSampler {
 
     private static final double MIN_STEADY_GROWTH_RATIO = 0.92;
 
-private int sampledRowCount;
-private int newValueCount;
+    private int sampledRowCount;
+    private int newValueCount;
     private long newEntryCount;
     private int remainingSkipCount;
 
@@ -40,7 +40,8 @@ private int newValueCount;
             return false;
         }
         remainingSkipCount = newEntryCount > MAX_NEW_FRACTION * sampledRowCount ? SKIPPED_ROW_COUNT : 0;
-        boolean isGrowthSteady = newValueCount > Math.max(1 - MAX_NEW_FRACTION, MIN_STEADY_GROWTH_RATIO * valuesPerRow) * sampledRowCount;
+        boolean isGrowthSteady = newValueCount
+                > Math.max(1 - MAX_NEW_FRACTION, MIN_STEADY_GROWTH_RATIO * valuesPerRow) * sampledRowCount;
         sampledRowCount = 0;
         newEntryCount = 0;
         newValueCount = 0;

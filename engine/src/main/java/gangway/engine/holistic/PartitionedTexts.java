@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class PartitionedTexts implements GroupedValues {
-    private static final VarHandle HEADERS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle HEADERS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_LENGTH = 0xFF;
     private static final int LOG_BIT_COUNT = 6;
     private static final int LOG_COUNT = 1 << LOG_BIT_COUNT;
@@ -40,7 +41,8 @@ final class PartitionedTexts implements GroupedValues {
     private static final int STAGING_BYTES_PER_LOG = CHUNK_BYTES + CopyLoops.SHORT_RANGE_BYTES;
     private static final long MIN_COMPACTED_RECORD_COUNT = 1 << 20;
 
-    private final List<List<byte[]>> chunksByLog = Stream.<List<byte[]>>generate(ArrayList::new).limit(LOG_COUNT).toList();
+    private final List<List<byte[]>> chunksByLog =
+            Stream.<List<byte[]>>generate(ArrayList::new).limit(LOG_COUNT).toList();
 
     /** The latest records of each log. They stay in the cache, and only whole chunks are written to new memory. */
     private final byte[] staging = new byte[LOG_COUNT * STAGING_BYTES_PER_LOG];
@@ -79,7 +81,8 @@ final class PartitionedTexts implements GroupedValues {
             recordCount += end - start;
             start = end;
             if (end < rowCount && text.getLength(rows[end]) > MAX_LENGTH) {
-                Vector row = new TextVector(text.bytes(), Arrays.copyOfRange(text.offsets(), rows[end], rows[end] + 2), null);
+                Vector row = new TextVector(
+                        text.bytes(), Arrays.copyOfRange(text.offsets(), rows[end], rows[end] + 2), null);
                 longTexts.addValues(new int[] {groups[start++]}, new Vector[] {row}, 1);
             } else if (end < rowCount) {
                 closeChunk(getLog(hashes[end]));
@@ -100,8 +103,8 @@ final class PartitionedTexts implements GroupedValues {
             }
             Checkpoints.passCheckpoint();
         }
-        other.longTexts.readRows((groups, columns, count) ->
-                longTexts.addValues(Arrays.stream(groups, 0, count).map(group -> groupMap[group]).toArray(), columns, count));
+        other.longTexts.readRows((groups, columns, count) -> longTexts.addValues(
+                Arrays.stream(groups, 0, count).map(group -> groupMap[group]).toArray(), columns, count));
         recordCount += other.recordCount;
         nextCompactionRecordCount += other.recordCount;
     }
@@ -135,7 +138,11 @@ final class PartitionedTexts implements GroupedValues {
 
     @Override
     public long getRetainedBytes() {
-        return chunkBytes + staging.length + records.length + (long) Integer.BYTES * (slots.length + keptOffsets.length) + longTexts.getRetainedBytes();
+        return chunkBytes
+                + staging.length
+                + records.length
+                + (long) Integer.BYTES * (slots.length + keptOffsets.length)
+                + longTexts.getRetainedBytes();
     }
 
     /**
@@ -222,7 +229,8 @@ final class PartitionedTexts implements GroupedValues {
             int slotIndex = (int) ((header * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBitCount));
             while (slots[slotIndex] != 0
                     && (getHeader(records, slots[slotIndex]) != header
-                            || !ByteWords.areRangesEqual(records, slots[slotIndex], records, offset, getLength(header)))) {
+                            || !ByteWords.areRangesEqual(
+                                    records, slots[slotIndex], records, offset, getLength(header)))) {
                 slotIndex = (slotIndex + 1) & ((1 << slotBitCount) - 1);
             }
             if (slots[slotIndex] == 0) {

@@ -65,7 +65,10 @@ final class TextCoder {
                 setEncoder(index, new TextKeyEncoder());
             }
             TextKeyEncoder encoder = encoders[index];
-            if (encoder != null && (!hasMemory || retainedBytes[index] > Math.min(MAX_COLUMN_BYTES, TRIAL_BYTES + MAX_BYTES_PER_ROW * rowCount))) {
+            if (encoder != null
+                    && (!hasMemory
+                            || retainedBytes[index]
+                                    > Math.min(MAX_COLUMN_BYTES, TRIAL_BYTES + MAX_BYTES_PER_ROW * rowCount))) {
                 setEncoder(index, null);
             } else if (encoder != null) {
                 columns[index] = encoder.encodeValues(columns[index], batch.rowCount());

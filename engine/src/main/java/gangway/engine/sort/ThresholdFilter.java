@@ -75,7 +75,12 @@ final class ThresholdFilter {
     private void compareTexts(Vector column, TextVector bound, int rowCount) {
         TextVector text = TextVectors.getEntries(column);
         ComparisonLoops.compareRows(
-                text.bytes(), text.offsets(), TextVectors.getEntryIndexes(column), rowCount, Arrays.copyOf(bound.bytes(), bound.getLength(0)), images);
+                text.bytes(),
+                text.offsets(),
+                TextVectors.getEntryIndexes(column),
+                rowCount,
+                Arrays.copyOf(bound.bytes(), bound.getLength(0)),
+                images);
         for (int rowIndex = 0; firstKey.isDescending() && rowIndex < rowCount; rowIndex++) {
             images[rowIndex] = -images[rowIndex];
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class AggregateEvaluator implements WindowEvaluator {
     private static final int MAX_DIRECT_ROW_COUNT = 32;
 
-private final RowCursor cursor;
+    private final RowCursor cursor;
     private final FrameRanges frame;
     private final Accumulator accumulator;
     private final MemoryReservation memory;
@@ -31,7 +31,7 @@ private final RowCursor cursor;
     private final RangeFeeder rowFeeder;
     private final Gatherer gatherer;
     private @Nullable SegmentTree tree;
-private int[] groups = {};
+    private int[] groups = {};
     private int[] groupStarts = {};
     private int[] groupEnds = {};
 
@@ -57,8 +57,11 @@ private int[] groups = {};
     public Vector evaluateBatch() {
         frame.moveToBatch();
         int groupCount = groupEqualFrames(frame.getBatchStarts(), frame.getBatchEnds(), cursor.count);
-        if (tree == null && sliding == null && accumulator instanceof MergeableAccumulator
-                && IntStream.range(0, groupCount).anyMatch(group -> groupEnds[group] - groupStarts[group] > MAX_DIRECT_ROW_COUNT)) {
+        if (tree == null
+                && sliding == null
+                && accumulator instanceof MergeableAccumulator
+                && IntStream.range(0, groupCount)
+                        .anyMatch(group -> groupEnds[group] - groupStarts[group] > MAX_DIRECT_ROW_COUNT)) {
             tree = treeFactory.get();
         }
         accumulator.clear();

@@ -39,8 +39,6 @@ final class PartitionTotals {
         gatherer = new BatchGatherer(Lists.transform(node.calls(), WindowCall::resultType));
     }
 
-    
-
     /** Returns the results of {@code count} rows from {@code startRow}, valid until the next call. */
     Vector[] getResults(int startRow, int count) {
         selection = Ints.ensureCapacity(selection, count, 0);
@@ -78,6 +76,4 @@ final class PartitionTotals {
         }
         return results.build();
     }
-
-    
 }

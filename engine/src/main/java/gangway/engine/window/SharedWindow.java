@@ -62,7 +62,7 @@ public final class SharedWindow {
         emittedColumns = usedColumns == null
                 ? Columns.createRange(0, inputColumnCount)
                 : usedColumns.get(0, inputColumnCount).stream().toArray();
-        
+
         windows.forEach(window -> types.addAll(Lists.transform(window.calls(), WindowCall::resultType)));
     }
 
@@ -78,7 +78,8 @@ public final class SharedWindow {
 
     /** Returns one evaluation of the windows, which pushes its results to {@code consumer}. */
     public BlockingOperation createOperation(TaskResources resources, OperatorFactory consumer) {
-        PartitionedRows input = new PartitionedRows(List.copyOf(types.subList(0, inputColumnCount)), Ints.toArray(commonColumns), 0, resources);
+        PartitionedRows input = new PartitionedRows(
+                List.copyOf(types.subList(0, inputColumnCount)), Ints.toArray(commonColumns), 0, resources);
         return new BlockingOperation(_ -> input.createWriter(), List.of(_ -> startOutput(input, consumer)));
     }
 

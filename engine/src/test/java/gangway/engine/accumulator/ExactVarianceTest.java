@@ -26,9 +26,11 @@ class ExactVarianceTest {
 
             Decimal result = toDecimal(squares);
             if (arithmetic.computeVariance(values.size(), values.size() - 1L, toDecimal(sum), result)) {
-                assertThat(result.toBigDecimal()).isEqualTo(Numerics.computeVariance(values.size(), sum, squares, true));
+                assertThat(result.toBigDecimal())
+                        .isEqualTo(Numerics.computeVariance(values.size(), sum, squares, true));
                 if (arithmetic.computeSquareRoot(result)) {
-                    assertThat(result.toBigDecimal()).isEqualTo(Numerics.computeStandardDeviation(values.size(), sum, squares, true));
+                    assertThat(result.toBigDecimal())
+                            .isEqualTo(Numerics.computeStandardDeviation(values.size(), sum, squares, true));
                     resultCount++;
                 }
             }

@@ -82,8 +82,11 @@ class DistinctValuesTest {
         first.absorbLogs(second, groupMap);
 
         List<String> actual = new ArrayList<>();
-        first.readEntries(true, (groups, columns, count) -> IntStream.range(0, count)
-                .forEach(index -> actual.add(groups[index] + (String) Values.getValue(DataType.TEXT, columns[0], index))));
+        first.readEntries(
+                true,
+                (groups, columns, count) -> IntStream.range(0, count)
+                        .forEach(index -> actual.add(
+                                groups[index] + (String) Values.getValue(DataType.TEXT, columns[0], index))));
         assertThat(actual).hasSameSizeAs(expected);
         assertThat(new HashSet<>(actual)).isEqualTo(expected);
     }

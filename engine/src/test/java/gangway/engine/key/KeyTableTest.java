@@ -41,7 +41,8 @@ class KeyTableTest {
 
                 numbering.findKeys(Batch.fromRows(types, keys).columns(), ids.length, ids);
 
-                assertThat(ids).isEqualTo(IntStream.range(start, start + ids.length).toArray());
+                assertThat(ids)
+                        .isEqualTo(IntStream.range(start, start + ids.length).toArray());
             }
         }
     }

@@ -232,6 +232,7 @@ public sealed interface PlanNode {
                                     && aggregated.call().isDecomposable()
                                     && call.frame().coversUnorderedPartition());
         }
+
         @Override
         public List<DataType> getOutputTypes() {
             return appendTypes(input.getOutputTypes(), calls.stream().map(WindowCall::resultType));

@@ -53,7 +53,8 @@ public record WindowFrame(Mode mode, Bound start, Bound end, Exclusion exclusion
     boolean coversUnorderedPartition() {
         return exclusion == Exclusion.NO_OTHERS
                 && start.kind == BoundKind.UNBOUNDED_PRECEDING
-                && (end.kind == BoundKind.UNBOUNDED_FOLLOWING || (mode != Mode.ROWS && end.kind == BoundKind.CURRENT_ROW));
+                && (end.kind == BoundKind.UNBOUNDED_FOLLOWING
+                        || (mode != Mode.ROWS && end.kind == BoundKind.CURRENT_ROW));
     }
 
     WindowFrame mapOffsets(UnaryOperator<Expression> mapper) {

@@ -29,10 +29,15 @@ final class AggregatePlanner {
         if (!tree.isAggregated()) {
             // A constant such as a percentile's fraction is added after any exchange of the rows.
             List<Expression> inputs = aggregation.getInputs().stream()
-                    .filter(input -> !(input instanceof Expression.Constant) || aggregation.isDecomposable() || aggregation.keys().contains(input))
+                    .filter(input -> !(input instanceof Expression.Constant)
+                            || aggregation.isDecomposable()
+                            || aggregation.keys().contains(input))
                     .toList();
             Subplan rows = assembler.assembleTree(tree, inputs).addProjection(inputs);
-            return aggregateRows(rows, aggregation.mapInputs(input -> inputs.contains(input) ? rows.columns().get(inputs.indexOf(input)) : input));
+            return aggregateRows(
+                    rows,
+                    aggregation.mapInputs(
+                            input -> inputs.contains(input) ? rows.columns().get(inputs.indexOf(input)) : input));
         }
         Subplan joined = assembler.assembleTree(tree, aggregation.keys());
         Subplan states =

@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -62,7 +61,8 @@ record Measure(
                 call.isDistinct() && !ignoresDuplicates,
                 call.filter(),
                 call.orderBy().stream()
-                        .map(key -> new Ordering(findEqualArgument(call, key.expression()), key.isDescending(), key.isNullsFirst()))
+                        .map(key -> new Ordering(
+                                findEqualArgument(call, key.expression()), key.isDescending(), key.isNullsFirst()))
                         .toList(),
                 call.type());
     }
@@ -154,13 +154,13 @@ record Measure(
 
     /** Returns the argument that only relabels {@code key} as text, so that {@code DISTINCT} can remove rows before the sort. */
     private static Expression findEqualArgument(AggregateComputation call, Expression key) {
-        return Iterables.find(
-                call.arguments(),
-                argument -> argument instanceof Expression.Cast(Expression operand, DataType type, boolean _)
+        return call.arguments().stream()
+                .filter(argument -> argument instanceof Expression.Cast(Expression operand, DataType type, boolean _)
                         && operand.equals(key)
                         && key.type().kind() == TypeKind.VARCHAR
-                        && type.equals(DataType.TEXT),
-                key);
+                        && type.equals(DataType.TEXT))
+                .findFirst()
+                .orElse(key);
     }
 
     private static boolean isColumn(Expression value) {
