@@ -81,13 +81,6 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
         }
     }
 
-    /** Reads the fields at the first {@code count} of {@code indexes}, or the lower 32 bits of wider ones. */
-    void gatherInts(int[] indexes, int count, int[] target) {
-        for (int index = 0; index < count; index++) {
-            target[index] = (int) readField(indexes[index]);
-        }
-    }
-
     /** Writes {@code base + step * field} for the first {@code count} of {@code indexes}. */
     void gatherLongs(int[] indexes, int count, long base, long step, long[] target) {
         for (int index = 0; index < count; index++) {
@@ -95,7 +88,7 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
         }
     }
 
-    private long readField(int index) {
+    long readField(int index) {
         return readBits(index) & getMask();
     }
 

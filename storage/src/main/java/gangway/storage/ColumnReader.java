@@ -15,11 +15,15 @@ import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of one column into vectors, each valid until the next call. Not thread-safe. */
 final class ColumnReader {
+    private static final int NO_BLOCK = -2;
+    private static final int BLOCK_COUNT_BEFORE_PREFETCH = 3;
+
     private final StoredColumn column;
     private final IntegerBlockReader integers = new IntegerBlockReader();
     private final PayloadReader payloads = new PayloadReader(integers);
@@ -30,7 +34,15 @@ final class ColumnReader {
     private @Nullable Object constantValue;
     private @Nullable RowGroup currentRowGroup;
     private @Nullable Chunk currentChunk;
+    private int lastBlockIndex;
+    private int sequentialBlockCount;
+
+    /** Keeps the JIT from removing the loads of {@link #getBlock}. */
+    @SuppressWarnings("unused")
+    private int prefetchedBits;
+
     private final IntegerBlockReader scales = new IntegerBlockReader();
+    private final DecimalVector.Widener widener = new DecimalVector.Widener();
     private DecimalVector decimals = DecimalVector.EMPTY;
     private double[] doubles = {};
 
@@ -54,8 +66,23 @@ final class ColumnReader {
         if (!rowGroup.equals(currentRowGroup)) {
             currentChunk = rowGroup.findChunk(column.columnId());
             currentRowGroup = rowGroup;
+            lastBlockIndex = NO_BLOCK;
+            sequentialBlockCount = 0;
         }
         return currentChunk;
+    }
+
+    /** Returns a block of the chunk that {@link #findChunk} returned last. */
+    IntegerBlock getBlock(int blockIndex) {
+        List<IntegerBlock> blocks = requireNonNull(currentChunk).blocks();
+        if (blockIndex == lastBlockIndex + 1 && ++sequentialBlockCount == BLOCK_COUNT_BEFORE_PREFETCH) {
+            // The cache misses of this loop overlap, whereas each later call would wait for its own.
+            for (int index = blockIndex; index < blocks.size(); index++) {
+                prefetchedBits |= blocks.get(index).extent().length();
+            }
+        }
+        lastBlockIndex = blockIndex;
+        return blocks.get(blockIndex);
     }
 
     Vector readVector(RowRange range, RowSelection selection) {
@@ -63,7 +90,7 @@ final class ColumnReader {
         if (chunk == null) {
             return generateVector(range, selection);
         }
-        IntegerBlock block = chunk.blocks().get(range.blockIndex());
+        IntegerBlock block = getBlock(range.blockIndex());
         return switch (chunk.encoding()) {
             case INTEGER -> readLongs(range, block, selection);
             case FLOAT -> readDoubles(range, block, selection);
@@ -112,6 +139,9 @@ final class ColumnReader {
     private DecimalVector readDecimals(RowRange range, Chunk chunk, RowSelection selection) {
         LongVector values = readLongs(range, chunk.blocks().get(range.blockIndex()), selection);
         IntegerBlock scaleBlock = requireNonNull(chunk.scales()).blocks().get(range.blockIndex());
+        if (scaleBlock.minimum() == chunk.getCommonScale()) {
+            return widener.widenLongs(values, chunk.getCommonScale(), selection.getCount());
+        }
         decimals = decimals.ensureCapacity(selection.getCount());
         DecimalCodec.decodeValues(
                 values.values(),

@@ -48,7 +48,7 @@ final class DecimalCodec {
     static void decodeValues(long[] values, long[] scales, int count, int commonScale, DecimalVector target) {
         for (int index = 0; index < count; index++) {
             int scale = (int) scales[index];
-            long unscaled = scale == commonScale ? values[index] : values[index] / POWERS_OF_TEN[commonScale - scale];
+            long unscaled = values[index] / POWERS_OF_TEN[commonScale - scale];
             target.highs()[index] = unscaled >> 63;
             target.lows()[index] = unscaled;
             target.scales()[index] = (byte) scale;

@@ -15,6 +15,9 @@ final class ExtentReader {
 
     private static final int MAX_READ_AHEAD_BLOCK_COUNT = 16;
 
+    /** A read of one value takes about as long as a sequential read of this many bytes. */
+    private static final int SINGLE_READ_COST_BYTES = 3 * PAGE_BYTES;
+
     private byte[] bytes = {};
     private byte[] pageChecksums = {};
     private @Nullable Extent loadedExtent;
@@ -29,6 +32,13 @@ final class ExtentReader {
 
     byte[] getBytes() {
         return bytes;
+    }
+
+    /** Returns whether loading {@code valueCount} values one by one is faster than loading the {@code byteCount} bytes that hold them. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean prefersSingleReads(RowGroup rowGroup, Extent extent, int valueCount, int byteCount) {
+        boolean isLoaded = extent == loadedExtent && loadedStart <= 0 && loadedEnd == extent.length();
+        return (long) valueCount * SINGLE_READ_COST_BYTES < byteCount && rowGroup.hasPageChecksums() && !isLoaded;
     }
 
     /** Loads the bytes of {@code extent} from {@code start} up to {@code end}, and returns their offset in {@link #getBytes}. */

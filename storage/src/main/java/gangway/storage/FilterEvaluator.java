@@ -47,7 +47,9 @@ final class FilterEvaluator {
                     ? ZoneMatch.ALL
                     : ZoneMatch.NONE;
         }
-        if (domain instanceof ValueDomain.OnlyNull || !chunk.payloads().isEmpty()) {
+        // An index excludes a row group for less than a search of its dictionary does.
+        boolean defersToIndex = chunk.dictionary() != null && chunk.index() != null && filter.sortedHashes() != null;
+        if (domain instanceof ValueDomain.OnlyNull || !chunk.payloads().isEmpty() || defersToIndex) {
             return ZoneMatch.UNKNOWN;
         }
         ZoneMatch match = matchZone(chunk, chunk.minimum(), chunk.maximum());
@@ -73,7 +75,7 @@ final class FilterEvaluator {
 
     ZoneMatch matchBlock(int blockIndex) {
         Chunk chunk = getChunk();
-        IntegerBlock block = chunk.blocks().get(blockIndex);
+        IntegerBlock block = reader.getBlock(blockIndex);
         if (domain instanceof ValueDomain.OnlyNull) {
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
         }
@@ -94,12 +96,12 @@ final class FilterEvaluator {
     /** Retains the rows of {@code selection} that pass, in a block whose match is {@code UNKNOWN}. */
     void filterRows(RowRange range, RowSelection selection) {
         Chunk chunk = getChunk();
-        IntegerBlock block = chunk.blocks().get(range.blockIndex());
+        IntegerBlock block = reader.getBlock(range.blockIndex());
         if (domain instanceof ValueDomain.OnlyNull) {
             integerFilter.filterNulls(range, block, selection);
             return;
         }
-        if (domain.equals(ValueDomain.Range.NOT_NULL)) {
+        if (domain instanceof ValueDomain.Range bounds && bounds.lower() == null && bounds.upper() == null) {
             integerFilter.filterRows(range, block, IntegerDomain.ofRange(block.minimum(), block.maximum()), selection);
             return;
         }
@@ -145,7 +147,7 @@ final class FilterEvaluator {
         if (integerDomain == null || !Objects.equals(key, translationKey)) {
             translationKey = key;
             integerDomain = switch (chunk.encoding()) {
-                case DICTIONARY -> filter.strings().get().findCodes(chunk.requireDictionary());
+                case DICTIONARY -> filter.strings().get().findCodes(chunk.requireDictionary(), chunk.index());
                 case DECIMAL -> IntegerDomain.fromNumbers(domain, chunk.getCommonScale());
                 default -> filter.numbers().get();
             };

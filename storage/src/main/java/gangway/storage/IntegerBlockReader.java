@@ -18,7 +18,7 @@ final class IntegerBlockReader {
     int[] readDistances(RowRange range, IntegerBlock block, RowSelection selection) {
         if (selection.isSparse()) {
             distances = Buffers.ensureCapacity(distances, selection.getCount());
-            loadRange(range, block).gatherInts(selection.getRows(), selection.getCount(), distances);
+            Codes.narrowCodes(readSparseValues(range, block, selection, 0, 1), selection.getCount(), distances);
         } else {
             int[] rangeDistances = readAllDistances(range, block);
             if (!selection.isWholeBatch()) {
@@ -45,9 +45,9 @@ final class IntegerBlockReader {
     long[] readValues(RowRange range, IntegerBlock block, RowSelection selection) {
         int count = selection.getCount();
         if (selection.isSparse()) {
-            values = Buffers.ensureCapacity(values, count);
-            loadRange(range, block).gatherLongs(selection.getRows(), count, block.minimum(), block.step(), values);
-        } else if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
+            return readSparseValues(range, block, selection, block.minimum(), block.step());
+        }
+        if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
             long[] rangeValues = readAllValues(range, block);
             if (!selection.isWholeBatch()) {
                 selection.gatherLongs(rangeValues, rangeValues);
@@ -84,6 +84,23 @@ final class IntegerBlockReader {
         nulls = Buffers.ensureCapacity(nulls, count);
         FlagLoops.flagEqual(distances, count, block.getDistance(block.nullMarker()), nulls);
         return nulls;
+    }
+
+    /** Returns {@code base + step * distance} for each selected row. */
+    private long[] readSparseValues(RowRange range, IntegerBlock block, RowSelection selection, long base, long step) {
+        int count = selection.getCount();
+        int[] rows = selection.getRows();
+        values = Buffers.ensureCapacity(values, count);
+        if (!packed.prefersSingleReads(
+                range.rowGroup(), block.extent(), count, range.rowCount() * block.bitWidth() / Byte.SIZE)) {
+            loadRange(range, block).gatherLongs(rows, count, base, step, values);
+            return values;
+        }
+        for (int index = 0; index < count; index++) {
+            RowRange row = new RowRange(range.rowGroup(), range.blockIndex(), range.startRow() + rows[index], 1);
+            values[index] = base + step * loadRange(row, block).readField(0);
+        }
+        return values;
     }
 
     private BitStream loadRange(RowRange range, IntegerBlock block) {

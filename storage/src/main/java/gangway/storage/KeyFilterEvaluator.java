@@ -57,7 +57,7 @@ final class KeyFilterEvaluator {
         if (chunk == null) {
             return true;
         }
-        IntegerBlock block = chunk.blocks().get(blockIndex);
+        IntegerBlock block = reader.getBlock(blockIndex);
         return block.minimum() <= block.maximum()
                 && switch (keys) {
                     case IntegerKeyFilter integers -> integers.mayOverlap(block.minimum(), block.maximum());
@@ -80,7 +80,7 @@ final class KeyFilterEvaluator {
         int testedCount = selection.getCount();
         switch (keys) {
             case IntegerKeyFilter integers -> {
-                IntegerBlock block = chunk.blocks().get(range.blockIndex());
+                IntegerBlock block = reader.getBlock(range.blockIndex());
                 int[] distances = reader.getIntegerReader().readDistances(range, block, selection);
                 integers.testDistances(distances, testedCount, block.minimum(), block.step());
                 selection.retainAccepted(distances);

@@ -7,9 +7,6 @@ import gangway.columnar.simd.CopyLoops;
 
 /** Reads the selected variable-length values of a range. Each result is valid until the next call. Not thread-safe. */
 final class PayloadReader {
-    /** A read of one value takes about as long as a sequential read of this many bytes. */
-    private static final int SINGLE_READ_COST_BYTES = 3 * Extent.PAGE_BYTES;
-
     private final IntegerBlockReader lengths;
     private final ExtentReader payload = new ExtentReader();
 
@@ -40,11 +37,12 @@ final class PayloadReader {
         }
         int count = selection.getCount();
         selectedOffsets = Buffers.ensureCapacity(selectedOffsets, count + 1);
-        if ((long) count * SINGLE_READ_COST_BYTES < byteCount) {
+        if (payload.prefersSingleReads(range.rowGroup(), extent, count, byteCount)) {
             readSingleValues(range.rowGroup(), extent, start, selection);
         } else {
             payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
-            selectedBytes = Buffers.ensureCapacity(selectedBytes, byteCount + CopyLoops.PADDING_BYTES);
+            int maxSelectedBytes = (int) Math.min(byteCount, count * Math.max(block.maximum(), 0));
+            selectedBytes = Buffers.ensureCapacity(selectedBytes, maxSelectedBytes + CopyLoops.PADDING_BYTES);
             CopyLoops.gatherRanges(
                     payload.getBytes(),
                     offsets,

@@ -2,10 +2,11 @@ package gangway.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import java.lang.ref.SoftReference;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows of a segment, with one {@link Chunk} per column: the unit of work of a scan. Thread-safe. */
@@ -20,7 +21,10 @@ final class RowGroup {
     private final SegmentFooter.RowGroupEntry entry;
     private final int formatVersion;
     private final @Nullable ShiftedTextCheck textCheck;
-    private final Map<Integer, SoftReference<Chunk>> cachedChunks = new ConcurrentHashMap<>();
+    /** The ids of the stored columns in ascending order, and the chunk of each. */
+    private final int[] columnIds;
+
+    private final AtomicReferenceArray<SoftReference<Chunk>> cachedChunks;
 
     RowGroup(
             SegmentFile file,
@@ -33,6 +37,9 @@ final class RowGroup {
         this.file = file;
         this.firstRowIndex = firstRowIndex;
         this.entry = entry;
+        columnIds = Ints.toArray(entry.chunksByColumnId().keySet());
+        Arrays.sort(columnIds);
+        cachedChunks = new AtomicReferenceArray<>(columnIds.length);
     }
 
     SegmentFile getFile() {
@@ -67,19 +74,20 @@ final class RowGroup {
     /** Returns null if the segment was written without the column. */
     @Nullable
     Chunk findChunk(int columnId) {
-        SoftReference<Chunk> reference = cachedChunks.get(columnId);
+        int index = Arrays.binarySearch(columnIds, columnId);
+        if (index < 0) {
+            return null;
+        }
+        SoftReference<Chunk> reference = cachedChunks.get(index);
         Chunk chunk = reference == null ? null : reference.get();
         if (chunk != null) {
             return chunk;
         }
-        chunk = readChunk(columnId);
-        if (chunk == null) {
-            return null;
-        }
+        chunk = requireNonNull(readChunk(columnId));
         if (textCheck != null && chunk.isText()) {
             textCheck.requireIntactColumn(columnId);
         }
-        cachedChunks.put(columnId, new SoftReference<>(chunk));
+        cachedChunks.set(index, new SoftReference<>(chunk));
         return chunk;
     }
 

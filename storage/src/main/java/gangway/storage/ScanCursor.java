@@ -2,6 +2,7 @@ package gangway.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.RowSelection;
@@ -22,7 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
  * filters in order on the rows that remain, and decodes the output columns for those rows only. Not thread-safe.
  */
 public final class ScanCursor {
-    private static final int MAX_BATCH_BYTES = 1 << 20;
+    static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final TableScan scan;
     private final ColumnReader[] readers;
@@ -32,6 +33,11 @@ public final class ScanCursor {
     private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
 
     private final RowSelection selection = new RowSelection();
+    private final SmallBatches smallBatches;
+
+    /** The range of {@link #selection}, while its rows wait for earlier ones to be returned. */
+    private @Nullable RowRange selectedRange;
+
     private @Nullable PendingRowGroup source;
     private int blockIndex;
     private int endBlockIndex;
@@ -46,6 +52,7 @@ public final class ScanCursor {
 
     ScanCursor(TableScan scan, List<StoredColumn> columns, List<PreparedFilter> filters) {
         this.scan = scan;
+        smallBatches = new SmallBatches(Lists.transform(columns, StoredColumn::type));
         readers = new ColumnReader[columns.size()];
         Map<Integer, ColumnReader> readersByColumnId = new HashMap<>();
         for (int index = 0; index < readers.length; index++) {
@@ -70,22 +77,32 @@ public final class ScanCursor {
     /**
      * Returns the next non-empty batch, valid until the next call, or null at the end of the scan.
      *
-     * @param checkpoint runs after each block that was read in vain, so that a selective scan can yield or be cancelled
+     * @param checkpoint runs after each read that does not end the call, so that a selective scan can yield or be cancelled
      * @throws UnreadableSegmentException if a segment is damaged
      */
     public @Nullable Batch readBatch(Runnable checkpoint) {
-        while (nextRow < endRow || advanceToGranules()) {
+        while (selectedRange == null && !smallBatches.isDue() && (nextRow < endRow || advanceToGranules())) {
             PendingRowGroup current = requireNonNull(source);
             RowRange range =
                     new RowRange(current.rowGroup, blockIndex, nextRow, Math.min(endRow - nextRow, maxBatchRowCount));
             nextRow = range.getEndRow();
             selectRows(current, range);
+            smallBatches.countRead();
+            if (!SmallBatches.isSmall(selection.getCount(), maxBatchRowCount)) {
+                selectedRange = range;
+                break;
+            }
             if (selection.getCount() > 0) {
-                return decodeRows(range);
+                smallBatches.addBatch(decodeRows(range));
             }
             checkpoint.run();
         }
-        return null;
+        Batch batch = smallBatches.takeRows();
+        if (batch == null && selectedRange != null) {
+            batch = decodeRows(selectedRange);
+            selectedRange = null;
+        }
+        return batch;
     }
 
     /** Returns the number of rows so far that no zone map or index excluded. */
@@ -138,7 +155,8 @@ public final class ScanCursor {
             Chunk chunk = reader.findChunk(rowGroup);
             bytesPerRow += chunk == null ? Long.BYTES : chunk.bytesPerRow();
         }
-        return (int) Math.ceilDiv(MAX_BATCH_BYTES, Math.max(bytesPerRow, filter.getBytesPerRow()));
+        return (int) Math.min(
+                Batch.MAX_ROW_COUNT, Math.ceilDiv(MAX_BATCH_BYTES, Math.max(bytesPerRow, filter.getBytesPerRow())));
     }
 
     private boolean mayMatchBlock(RowGroup rowGroup, int blockIndex) {

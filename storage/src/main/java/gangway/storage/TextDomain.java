@@ -22,6 +22,9 @@ final class TextDomain {
     /** The first eight bytes of each boundary, which decide most comparisons. */
     private final long[] prefixes;
 
+    /** The {@link KeyHash} of each start. */
+    private final long[] hashes;
+
     /** Null for a range. */
     private final @Nullable HashPositions memberPositions;
 
@@ -49,13 +52,13 @@ final class TextDomain {
         };
         prefixes = new long[boundaries.length];
         Arrays.setAll(prefixes, index -> readPrefix(boundaries[index], 0, boundaries[index].length));
-        long[] hashes = new long[boundaries.length / 2];
+        hashes = new long[boundaries.length / 2];
         Arrays.setAll(hashes, index -> KeyHash.hashBytes(boundaries[2 * index], 0, boundaries[2 * index].length));
         memberPositions = domain instanceof ValueDomain.AnyOf ? new HashPositions(hashes) : null;
     }
 
     /** Returns the accepted codes of a sorted dictionary. It searches the longer of the two lists for the shorter one's values. */
-    IntegerDomain findCodes(Dictionary dictionary) {
+    IntegerDomain findCodes(Dictionary dictionary, @Nullable ValueIndex valueIndex) {
         if (boundaries.length == 2) {
             return IntegerDomain.ofRange(
                     countEntriesBelow(dictionary, boundaries[0]), countEntriesBelow(dictionary, boundaries[1]) - 1L);
@@ -67,7 +70,7 @@ final class TextDomain {
             if (memberCount > dictionary.getSize()) {
                 codes[count] = index;
                 count += containsRow(dictionary.getEntries(), index) ? 1 : 0;
-            } else {
+            } else if (valueIndex == null || valueIndex.mayContain(hashes[index])) {
                 int code = countEntriesBelow(dictionary, boundaries[2 * index]);
                 codes[count] = code;
                 count += code < dictionary.getSize() && compareEntry(dictionary, code, boundaries[2 * index]) == 0

@@ -76,6 +76,10 @@ record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greate
         output.writeLong(greatestHash);
     }
 
+    boolean mayContain(long hash) {
+        return hash >= leastHash && hash <= greatestHash;
+    }
+
     /**
      * Returns, for each block, one bit for each granule that may hold a value with one of {@code sortedHashes}. Returns null if
      * filtering all rows is faster.

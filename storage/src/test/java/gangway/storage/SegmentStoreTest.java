@@ -183,6 +183,52 @@ class SegmentStoreTest {
     }
 
     @Test
+    void combinesTheFewMatchesOfManyBlocksInStoredOrder() throws IOException {
+        List<StoredColumn> columns = List.of(KEY, NAME, new StoredColumn(2, DataType.BOOLEAN));
+        Random random = new Random(1);
+        List<List<Object>> rows = IntStream.range(0, 200_000)
+                .mapToObj(index -> Arrays.<Object>asList(
+                        index % 7 == 0 ? null : random.nextLong(1L << (index / 4000 + 10)),
+                        index % 5 == 0 ? null : "WF" + index,
+                        index % 1499 == 0 || index / 1000 == 150))
+                .toList();
+        writeSegment(1, columns, rows);
+        ScanCursor cursor =
+                openCursor(columns, List.of(new ColumnFilter(columns.get(2), new ValueDomain.AnyOf(List.of(true)))), 1);
+
+        List<List<List<Object>>> batches = new ArrayList<>();
+        for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
+            if (batches.isEmpty()) {
+                assertThat(cursor.getScannedRowCount())
+                        .as("rows read for LIMIT 1")
+                        .isLessThan(rows.size() / 4);
+            }
+            batches.add(batch.toRows(getTypes(columns)));
+        }
+
+        assertThat(batches).hasSizeLessThan(8);
+        assertThat(batches.stream().flatMap(List::stream).toList())
+                .isEqualTo(rows.stream().filter(row -> row.get(2).equals(true)).toList());
+    }
+
+    @Test
+    void boundsTheBytesOfCombinedMatches() throws IOException {
+        List<StoredColumn> columns = List.of(KEY, NAME);
+        writeSegment(
+                1,
+                columns,
+                LongStream.range(0, 20_000)
+                        .mapToObj(index ->
+                                List.<Object>of(index % 2048, index % 2048 == 0 ? index + "x".repeat(600_000) : ""))
+                        .toList());
+
+        Batch batch = openCursor(columns, List.of(new ColumnFilter(KEY, new ValueDomain.AnyOf(List.of(0L)))), 1)
+                .readBatch(() -> {});
+
+        assertThat(batch.rowCount()).isEqualTo(2);
+    }
+
+    @Test
     void filtersByManyMembersInABlockThatSpansAllNonNegativeIntegers() throws IOException {
         writeSegment(1, List.of(KEY), List.of(List.of(0L), List.of(4097L), List.of((long) Integer.MAX_VALUE)));
         ValueDomain members = new ValueDomain.AnyOf(

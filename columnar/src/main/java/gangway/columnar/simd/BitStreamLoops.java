@@ -35,11 +35,15 @@ public final class BitStreamLoops {
     public static int unpackInts(byte[] source, int offset, int bitWidth, int count, int[] target) {
         int bound = Lanes.getLoopBound(count);
         int mask = (int) ((1L << bitWidth) - 1);
+        if (bound == 0) {
+            return 0;
+        }
+        IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, bitWidth * INTS.length());
         for (int index = 0; index < bound; index += INTS.length()) {
             ByteVector.fromArray(BYTES, INT_BYTE_INDEXES, bitWidth * BYTES.length())
                     .selectFrom(ByteVector.fromArray(BYTES, source, offset + ((index * bitWidth) >>> 3)))
                     .reinterpretAsInts()
-                    .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, INT_SHIFTS, bitWidth * INTS.length()))
+                    .lanewise(VectorOperators.LSHR, shifts)
                     .and(mask)
                     .intoArray(target, index);
         }
@@ -50,11 +54,15 @@ public final class BitStreamLoops {
     public static int unpackLongs(byte[] source, int offset, int bitWidth, int count, long base, long[] target) {
         int bound = Lanes.getLoopBound(count);
         long mask = -1L >>> -bitWidth;
+        if (bound == 0) {
+            return 0;
+        }
+        LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS, bitWidth * LONGS.length());
         for (int index = 0; index < bound; index += LONGS.length()) {
             ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES, bitWidth * BYTES.length())
                     .selectFrom(ByteVector.fromArray(BYTES, source, offset + ((index * bitWidth) >>> 3)))
                     .reinterpretAsLongs()
-                    .lanewise(VectorOperators.LSHR, LongVector.fromArray(LONGS, LONG_SHIFTS, bitWidth * LONGS.length()))
+                    .lanewise(VectorOperators.LSHR, shifts)
                     .and(mask)
                     .add(base)
                     .intoArray(target, index);
