@@ -1,8 +1,10 @@
 package gangway.formats;
 
+import static gangway.columnar.ByteWords.LANE_ONES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.Batch;
+import gangway.columnar.ByteWords;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
@@ -122,10 +124,7 @@ public final class CopyWriter {
                         && (Arrays.equals(bytes, start, end, options.nullText, 0, options.nullText.length)
                                 || (codecs.length == 1
                                         && Arrays.equals(bytes, start, end, DelimitedScanner.END_MARKER, 0, 2))));
-        for (int offset = start; offset < end; offset++) {
-            needsRewrite |= isSpecial[bytes[offset] & 0xFF];
-        }
-        if (needsRewrite) {
+        if (needsRewrite || hasSpecialByte(bytes, start, end)) {
             byte[] value = Arrays.copyOfRange(bytes, start, end);
             output.truncate(start);
             if (isCsv) {
@@ -134,6 +133,25 @@ public final class CopyWriter {
                 writeBackslashed(value, output);
             }
         }
+    }
+
+    /** Looks up only the bytes of the words that have a control character, the delimiter, or the quote or backslash. */
+    private boolean hasSpecialByte(byte[] bytes, int start, int end) {
+        long delimiters = options.delimiter * LANE_ONES;
+        long escapes = (isCsv ? options.quote : '\\') * LANE_ONES;
+        for (int offset = start; offset < end; offset += Long.BYTES) {
+            long word = ByteWords.readWord(bytes, Math.max(Math.min(offset, end - Long.BYTES), 0));
+            long borrows =
+                    (word - ' ' * LANE_ONES) | ((word ^ delimiters) - LANE_ONES) | ((word ^ escapes) - LANE_ONES);
+            if ((borrows & ~word & (LANE_ONES << 7)) != 0) {
+                for (int index = offset; index < Math.min(offset + Long.BYTES, end); index++) {
+                    if (isSpecial[bytes[index] & 0xFF]) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     private void writeQuoted(byte[] text, OutputBuffer output) {

@@ -1,6 +1,7 @@
 package gangway.engine.operator;
 
 import gangway.columnar.Batch;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.pipeline.Driver;
@@ -24,6 +25,7 @@ public final class ProjectSetOperator extends StreamingOperator {
     private final BatchGatherer inputGatherer;
     private final VectorBuilder[] generatedColumns;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
+    private final RowSelection selection = new RowSelection();
     private int rowCount;
     private int rowLimit;
 
@@ -45,18 +47,24 @@ public final class ProjectSetOperator extends StreamingOperator {
         for (SetEvaluator evaluator : evaluators) {
             evaluator.evaluateArguments(batch);
         }
-        for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
-
+        selection.selectAll(batch.rowCount());
+        if (evaluators.length == 1) {
+            evaluators[0].removeNullCalls(selection);
+        }
+        int[] rows = selection.getRows();
+        for (int index = 0; index < selection.getCount(); index++) {
             for (SetEvaluator evaluator : evaluators) {
-                evaluator.startSet(rowIndex);
+                evaluator.startSet(rows[index]);
             }
-            expandRow(batch, rowIndex);
+            if (!expandRow(batch, rows[index])) {
+                return;
+            }
         }
         flushRows(batch);
     }
 
-    /** A set that is shorter than another is padded with NULL. */
-    private void expandRow(Batch batch, int rowIndex) {
+    /** A set that is shorter than another is padded with NULL. Returns false if no more rows are needed. */
+    private boolean expandRow(Batch batch, int rowIndex) {
         do {
             int firstRow = rowCount;
             for (int index = 0; index < evaluators.length; index++) {
@@ -70,10 +78,11 @@ public final class ProjectSetOperator extends StreamingOperator {
             }
             Arrays.fill(inputRows, firstRow, rowCount, rowIndex);
             if (rowCount < rowLimit) {
-                return;
+                return true;
             }
             flushRows(batch);
         } while (needsInput());
+        return false;
     }
 
     private void flushRows(Batch batch) {

@@ -1,6 +1,7 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
@@ -34,6 +35,17 @@ public final class SetEvaluator {
     public void evaluateArguments(Batch batch) {
         Arrays.setAll(vectors, index -> arguments[index].evaluate(batch));
         row.setVectors(vectors);
+    }
+
+    /** Removes the rows of the last batch whose set is empty because an argument is NULL. */
+    public void removeNullCalls(RowSelection selection) {
+        // A set-returning function that is not strict still has no rows for a NULL first argument.
+        for (int index = 0; index < vectors.length && (index == 0 || definition.isStrict()); index++) {
+            boolean[] nulls = vectors[index].nulls();
+            if (nulls != null) {
+                selection.retainFlags(nulls, false);
+            }
+        }
     }
 
     /** Starts the set for one row of the last batch. */

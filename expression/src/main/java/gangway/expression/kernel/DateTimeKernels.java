@@ -7,6 +7,8 @@ import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.expression.value.DateTimes;
+import java.time.ZoneOffset;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Loops for the date and time operations whose arguments have too many values to memoize. All values are finite. */
@@ -46,13 +48,22 @@ public final class DateTimeKernels {
         };
     }
 
-    /** Creates a kernel that adds or subtracts intervals without months, in a zone whose days all have 24 hours. */
-    public static Kernel createIntervalAddition(ArithmeticOperator operator, Kernel fallback) {
+    /** Creates a kernel that adds or subtracts intervals with equal months, in a zone whose days all have 24 hours. */
+    public static Kernel createIntervalAddition(ArithmeticOperator operator, ZoneOffset zone, Kernel fallback) {
         KernelBuffers buffers = new KernelBuffers();
+        MonthAdder monthAdder = new MonthAdder();
         return (arguments, rowCount, nulls) -> {
             long[] timestamps = ((LongVector) arguments[0]).values();
+            IntervalVector intervals = (IntervalVector) arguments[1];
+            if (hasMonths(intervals, rowCount)) {
+                int sign = operator == ArithmeticOperator.ADD ? 1 : -1;
+                timestamps = zone.equals(ZoneOffset.UTC)
+                        ? monthAdder.addMonths(timestamps, intervals.months(), sign, rowCount)
+                        : null;
+            }
             long[] results = buffers.getLongs(rowCount);
-            boolean isExact = convertToMicros((IntervalVector) arguments[1], rowCount, results)
+            boolean isExact = timestamps != null
+                    && convertDaysAndTime(intervals, rowCount, results)
                     && addOrSubtract(operator, timestamps, results, results, rowCount)
                     && LongLoops.areInRange(
                             results,
@@ -175,11 +186,19 @@ public final class DateTimeKernels {
 
     /** Returns false if an interval has months, or is so long that its microseconds might overflow. */
     static boolean convertToMicros(IntervalVector intervals, int rowCount, long[] results) {
+        return !hasMonths(intervals, rowCount) && convertDaysAndTime(intervals, rowCount, results);
+    }
+
+    private static boolean hasMonths(IntervalVector intervals, int rowCount) {
         int[] months = intervals.months();
+        return rowCount > 0 && (months[0] != 0 || !Arrays.equals(months, 0, rowCount - 1, months, 1, rowCount));
+    }
+
+    private static boolean convertDaysAndTime(IntervalVector intervals, int rowCount, long[] results) {
         int[] days = intervals.days();
         int excessBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            excessBits |= months[rowIndex] | ((days[rowIndex] ^ (days[rowIndex] >> 31)) >> 25);
+            excessBits |= (days[rowIndex] ^ (days[rowIndex] >> 31)) >> 25;
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             results[rowIndex] = days[rowIndex] * MICROS_PER_DAY;

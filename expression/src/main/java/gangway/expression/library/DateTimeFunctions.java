@@ -69,6 +69,7 @@ final class DateTimeFunctions {
                     .setKernel((call, context, _) ->
                             DateTimeKernels.createDateAddition(DateTimeKernels.createIntervalAddition(
                                     operator,
+                                    ZoneOffset.UTC,
                                     UnboxedKernels.createLongKernel(
                                             new Row(call.arguments(), context),
                                             row -> DateTimes.addInterval(row.getLong(0), getAddend(row, operator))))));
@@ -115,8 +116,8 @@ final class DateTimeFunctions {
                     .setKernel((call, context, _) -> {
                         Row row = new Row(call.arguments(), context);
                         Kernel general = UnboxedKernels.createLongKernel(row, function);
-                        return zone.apply(row) instanceof ZoneOffset
-                                ? DateTimeKernels.createIntervalAddition(operator, general)
+                        return zone.apply(row) instanceof ZoneOffset offset
+                                ? DateTimeKernels.createIntervalAddition(operator, offset, general)
                                 : general;
                     });
         }

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Constant;
+import gangway.expression.kernel.DoubleKernels;
 import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
@@ -14,6 +15,7 @@ import gangway.expression.kernel.UnboxedKernels;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToDoubleFunction;
@@ -49,6 +51,11 @@ final class FunctionLibrary {
         return define(declaration, function::applyAsLong)
                 .setKernel((call, context, _) ->
                         UnboxedKernels.createLongKernel(new Row(call.arguments(), context), function));
+    }
+
+    /** Defines a function from double to double as {@link DoubleKernels#createUnary} does. */
+    void defineOnDoubles(String name, DoubleKernels.DoubleLoop loop, DoubleConsumer domainCheck) {
+        defineKernel(name + "(float8) float8", _ -> DoubleKernels.createUnary(loop, domainCheck));
     }
 
     void defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {

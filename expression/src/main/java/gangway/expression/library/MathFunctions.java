@@ -9,6 +9,7 @@ import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.ArithmeticOperator;
 import gangway.expression.kernel.CachingKernel;
+import gangway.expression.kernel.DoubleKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.value.Floats;
 import gangway.expression.value.Integers;
@@ -42,7 +43,7 @@ final class MathFunctions {
                 row -> NumericPowers.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
         library.defineAlias("pow", "power");
         library.defineAlias("^", "power");
-        defineOnDouble(library, "|/", NumericPowers::checkSquareRootArgument, Math::sqrt);
+        library.defineOnDoubles("|/", DoubleKernels::computeSquareRoots, NumericPowers::checkSquareRootArgument);
         library.defineAlias("||/", "cbrt");
         defineTrigonometry(library);
         for (TypeKind kind : List.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT)) {
@@ -100,7 +101,7 @@ final class MathFunctions {
     }
 
     private static void defineFloatPowers(FunctionLibrary library) {
-        defineOnDouble(library, "sqrt", NumericPowers::checkSquareRootArgument, Math::sqrt);
+        library.defineOnDoubles("sqrt", DoubleKernels::computeSquareRoots, NumericPowers::checkSquareRootArgument);
         defineOnDouble(library, "ln", NumericPowers::checkLogarithmArgument, Math::log);
         defineOnDouble(library, "log", NumericPowers::checkLogarithmArgument, Math::log10);
         defineOnDouble(library, "cbrt", Math::cbrt);
@@ -188,15 +189,12 @@ final class MathFunctions {
     }
 
     private static void defineOnDouble(FunctionLibrary library, String name, DoubleUnaryOperator function) {
-        defineOnDouble(library, name, _ -> {}, function);
+        library.defineUnboxedDouble(name + "(float8) float8", row -> function.applyAsDouble(row.getDouble(0)));
     }
 
     private static void defineOnDouble(
             FunctionLibrary library, String name, DoubleConsumer domainCheck, DoubleUnaryOperator function) {
-        library.defineUnboxedDouble(name + "(float8) float8", row -> {
-            domainCheck.accept(row.getDouble(0));
-            return function.applyAsDouble(row.getDouble(0));
-        });
+        library.defineOnDoubles(name, DoubleKernels.createLoop(function), domainCheck);
     }
 
     private static DoubleConsumer createRangeCheck(double min, double max) {

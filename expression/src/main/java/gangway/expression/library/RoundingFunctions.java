@@ -4,6 +4,7 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.kernel.ArithmeticKernels;
 import gangway.expression.kernel.DecimalKernel;
+import gangway.expression.kernel.DoubleKernels;
 import gangway.expression.kernel.Kernel;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
@@ -16,9 +17,9 @@ final class RoundingFunctions {
     private RoundingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.defineUnboxedDouble("round(float8) float8", row -> Math.rint(row.getDouble(0)));
-        library.defineUnboxedDouble("ceil(float8) float8", row -> Math.ceil(row.getDouble(0)));
-        library.defineUnboxedDouble("floor(float8) float8", row -> Math.floor(row.getDouble(0)));
+        library.defineOnDoubles("round", DoubleKernels::roundToNearest, _ -> {});
+        library.defineOnDoubles("ceil", DoubleKernels::roundUp, _ -> {});
+        library.defineOnDoubles("floor", DoubleKernels::roundDown, _ -> {});
         library.defineUnboxedDouble(
                 "trunc(float8) float8", row -> Math.copySign(Math.floor(Math.abs(row.getDouble(0))), row.getDouble(0)));
         library.defineUnboxedDouble(

@@ -185,7 +185,7 @@ public final class DateTimes {
     }
 
     /** A day that the resulting month lacks becomes its last day. A result before the supported range is inexact, but out of range too. */
-    private static long addMonths(long date, int monthCount) {
+    public static long addMonths(long date, int monthCount) {
         long fields = splitDate(date);
         long monthIndex = ((fields >> 9) + YEAR_BIAS) * 12 + ((fields >> 5) & 15) - 3 + monthCount;
         return Math.min(getMonthStart(monthIndex) + (fields & 31), getMonthStart(monthIndex + 1)) - 1;
