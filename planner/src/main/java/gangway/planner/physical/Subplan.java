@@ -22,6 +22,7 @@ import gangway.plan.node.WindowCall;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
+import gangway.planner.cost.ExpressionCosts;
 import gangway.planner.cost.Selectivity;
 import gangway.planner.template.StageTemplate;
 import gangway.sql.algebra.Predicates;
@@ -264,16 +265,7 @@ record Subplan(
     }
 
     private double estimateEvaluation(List<? extends Expression> expressions) {
-        return rowCount
-                * Costs.EXPRESSION_WORK
-                * expressions.stream().mapToInt(Subplan::countOperations).sum();
-    }
-
-    private static int countOperations(Expression expression) {
-        List<Expression> children = Expressions.getChildren(expression);
-        return children.isEmpty()
-                ? 0
-                : 1 + children.stream().mapToInt(Subplan::countOperations).sum();
+        return rowCount * ExpressionCosts.estimateWork(expressions);
     }
 
     /** Creates a projection, merged into {@code input} where that neither repeats nor drops an evaluation. */

@@ -10,6 +10,7 @@ import gangway.plan.node.ScanColumn;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
+import gangway.planner.cost.ExpressionCosts;
 import gangway.planner.cost.Selectivity;
 import gangway.planner.scan.DateDomains;
 import gangway.planner.scan.ShardPruner;
@@ -25,6 +26,8 @@ import java.util.Map;
  * @param predicate over {@code columns}; the stage template has no node for it
  */
 public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> columns, Expression predicate) {
+    private static final int INDEX_GRANULE_ROW_COUNT = 64;
+
     /** Derives the domains, the shards and the estimates of one execution. */
     public BoundScan bindValues(Bindings bindings, DataLayout layout) {
         SplitPredicate split =
@@ -42,9 +45,11 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                 tableRowCount * selectivity.estimatePredicate(new SplitPredicate(split.domains(), List.of()));
         double rowCount =
                 emittedRowCount * selectivity.estimatePredicate(new SplitPredicate(Map.of(), split.residual()));
-        // Zone maps are taken to skip the batches in which no row matches.
-        double testedRowCount = Math.min(
-                tableRowCount * shards.cardinality() / table.getShardCount(), emittedRowCount * Batch.MAX_ROW_COUNT);
+        // Zone maps are taken to skip the batches in which no row matches, and the index of the key all but a granule
+        // of those.
+        int rowsPerMatch = shards.cardinality() < table.getShardCount() ? INDEX_GRANULE_ROW_COUNT : Batch.MAX_ROW_COUNT;
+        double testedRowCount =
+                Math.min(tableRowCount * shards.cardinality() / table.getShardCount(), emittedRowCount * rowsPerMatch);
         double rowBytes = 0;
         for (ScanColumn column : columns) {
             rowBytes += column.type().getRepresentation() == TypeKind.Representation.TEXT
@@ -55,7 +60,11 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                     : Long.BYTES;
         }
         double work = Costs.estimateScan(
-                testedRowCount, emittedRowCount, rowBytes, split.residual().size());
+                        testedRowCount,
+                        emittedRowCount,
+                        rowBytes,
+                        split.residual().size())
+                + emittedRowCount * ExpressionCosts.estimateWork(split.residual());
         return new BoundScan(this, domains, split.residual(), shards, Cardinality.clampRowCount(rowCount), work);
     }
 
