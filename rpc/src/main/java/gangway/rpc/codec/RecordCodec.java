@@ -1,11 +1,16 @@
 package gangway.rpc.codec;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.base.Throwables;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record's fields, and decodes through its canonical constructor, so that its validation runs. */
 final class RecordCodec implements TypeCodec {
-    private record Layout(RecordAccessor accessor, TypeCodec[] codecs) {}
+    private record Layout(Constructor<?> constructor, Field[] fields, TypeCodec[] codecs) {}
 
     private final Class<?> type;
 
@@ -20,10 +25,13 @@ final class RecordCodec implements TypeCodec {
     public void writeValue(ByteWriter writer, Object value) {
         Layout layout = getLayout();
         TypeCodec[] codecs = layout.codecs();
-        @Nullable Object[] components = layout.accessor().getComponents(value);
         writer.writeLength(codecs.length);
-        for (int index = 0; index < codecs.length; index++) {
-            codecs[index].writeNullable(writer, components[index]);
+        try {
+            for (int index = 0; index < codecs.length; index++) {
+                codecs[index].writeNullable(writer, layout.fields()[index].get(value));
+            }
+        } catch (IllegalAccessException exception) {
+            throw new IllegalStateException("cannot read the fields of " + type.getName(), exception);
         }
     }
 
@@ -42,9 +50,11 @@ final class RecordCodec implements TypeCodec {
                     index < encodedCount ? codecs[index].readNullable(reader) : codecs[index].getDefaultValue();
         }
         try {
-            return layout.accessor().createRecord(components);
-        } catch (RuntimeException exception) {
-            throw new CodecException("cannot construct %s: %s".formatted(type.getName(), exception), exception);
+            return layout.constructor().newInstance(components);
+        } catch (ReflectiveOperationException exception) {
+            Throwable cause = requireNonNullElse(exception.getCause(), exception);
+            Throwables.throwIfInstanceOf(cause, Error.class);
+            throw new CodecException("cannot construct %s: %s".formatted(type.getName(), cause), cause);
         }
     }
 
@@ -58,9 +68,22 @@ final class RecordCodec implements TypeCodec {
     }
 
     private Layout resolveLayout() {
-        TypeCodec[] codecs = Arrays.stream(type.getRecordComponents())
-                .map(component -> TypeCodecs.getCodec(component.getGenericType()))
-                .toArray(TypeCodec[]::new);
-        return new Layout(RecordAccessorGenerator.generateAccessor(type), codecs);
+        RecordComponent[] components = type.getRecordComponents();
+        Field[] fields = new Field[components.length];
+        Class<?>[] fieldTypes = new Class<?>[components.length];
+        TypeCodec[] codecs = new TypeCodec[components.length];
+        try {
+            for (int index = 0; index < components.length; index++) {
+                fields[index] = type.getDeclaredField(components[index].getName());
+                fields[index].setAccessible(true);
+                fieldTypes[index] = components[index].getType();
+                codecs[index] = TypeCodecs.getCodec(components[index].getGenericType());
+            }
+            Constructor<?> constructor = type.getDeclaredConstructor(fieldTypes);
+            constructor.setAccessible(true);
+            return new Layout(constructor, fields, codecs);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException("cannot access the components of " + type.getName(), exception);
+        }
     }
 }
