@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The only worker has one core, so 8 grants saturate it. */
+/** The only worker has one core, so 3 grants saturate it. */
 final class CommitDeferralTest {
     private final ControlFixture cluster = new ControlFixture(1, 64, 1);
     private final ControlFixture.Coordinator coordinator = cluster.startCoordinator("coordinator");
 
     @Test
     void admitsSuccessorAtOnceUnlessWorkersAreSaturated() {
-        List<Long> ticketIds = fillTeam(7);
+        List<Long> ticketIds = fillTeam(2);
 
         coordinator.releaseTicket(ticketIds.getFirst());
 

@@ -16,7 +16,7 @@ final class CommitDeferral {
     private static final int MAX_DEFERRED_RECORD_COUNT = 16;
 
     /** With this many grants for each core, workers have enough to do, and a query waits far longer for them than for a tick. */
-    private static final int SATURATING_GRANTS_PER_CORE = 8;
+    private static final int SATURATING_GRANTS_PER_CORE = 3;
 
     private CommitDeferral() {}
 

@@ -70,6 +70,8 @@ FROM facts WHERE day >= date '2020-08-0:n' GROUP BY 1 ORDER BY 1
 SELECT type, time::date, count(DISTINCT code), count(DISTINCT tag), count(DISTINCT source_id), count(*)
 FROM events WHERE time < timestamp '2020-02-2:n' GROUP BY GROUPING SETS ((type, time::date), (type), ()) ORDER BY 1, 2
 
+SELECT type, count(DISTINCT code || tag), count(DISTINCT split_part(tag, '-', 2)) FROM events WHERE source_id > :n00 GROUP BY 1
+
 SELECT count(DISTINCT fact_id) FROM events WHERE type = 'type :n' OR reading < 0
 
 SELECT kind_id % 50, percentile_cont(0.5) WITHIN GROUP (ORDER BY ratio), percentile_disc(0.9) WITHIN GROUP (ORDER BY amount),
@@ -114,7 +116,18 @@ ORDER BY 3 DESC, 1 LIMIT 100
 SELECT coalesce(a.region, b.region), count(*), sum(a.budget) FROM owners a FULL JOIN owners b ON a.parent_id = b.owner_id
 WHERE a.level IS DISTINCT FROM :n GROUP BY 1 ORDER BY 1
 
+SELECT o.region, count(*), avg(f.amount / nullif(t.average, 0))
+FROM facts f JOIN owners o USING (owner_id)
+JOIN (SELECT kind_id, state, avg(amount) AS average FROM facts WHERE day < date '2020-0:n-20' GROUP BY 1, 2) AS t USING (kind_id, state)
+WHERE f.day >= date '2020-10-0:n' AND (f.amount < t.average OR f.note IS NOT NULL AND o.name > f.note) GROUP BY 1 ORDER BY 1
+
+SELECT p.first_day, count(*), max(f.code) FROM facts f
+JOIN periods p ON p.state = f.state AND f.started_at::date BETWEEN p.first_day AND p.first_day + 9 WHERE f.quantity < :n00 GROUP BY 1
+
 -- Windows, sorts and set operations.
+SELECT * FROM (SELECT kind_id, code, rank() OVER (PARTITION BY kind_id ORDER BY amount DESC) AS position FROM facts) AS t
+WHERE position <= :n ORDER BY 1, 3, 2 LIMIT 500
+
 WITH totals AS (SELECT kind_id, date_trunc('week', started_at) AS week, sum(amount) AS total FROM facts WHERE kind_id < :n00 GROUP BY 1, 2)
 SELECT kind_id, week, rank() OVER (PARTITION BY week ORDER BY total DESC), sum(total) OVER w, total - lag(total) OVER w,
     avg(total) OVER (w ROWS 2 PRECEDING), round(total / sum(total) OVER (), 6)

@@ -1,11 +1,11 @@
 package gangway.rpc.codec;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.util.Arrays;
+import java.lang.reflect.RecordComponent;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record's fields, and decodes through its canonical constructor, so that its validation runs. */
