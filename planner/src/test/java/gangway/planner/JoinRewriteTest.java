@@ -35,6 +35,7 @@ class JoinRewriteTest {
         SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 6) | 2
         SELECT (SELECT count(*) FROM charges WHERE shipment_id = s.shipment_id), (SELECT sum(amount) FROM charges WHERE shipment_id = s.shipment_id) FROM shipments s | 2
         SELECT lane_id FROM shipments LEFT JOIN (SELECT shipment_id, sum(amount) FROM charges GROUP BY 1) c USING (shipment_id) | 1
+        SELECT lane_id FROM shipments LEFT JOIN (SELECT DISTINCT ON (shipment_id) * FROM charges ORDER BY shipment_id, amount) c USING (shipment_id) | 1
         SELECT (SELECT trip_id FROM events WHERE shipment_id = s.shipment_id AND delay <= ship_day ORDER BY delay DESC LIMIT 1) FROM shipments s | 2
         WITH t AS (SELECT delay FROM shipments JOIN events USING (shipment_id) WHERE lane_id < 9) SELECT * FROM t WHERE delay > (SELECT avg(delay) FROM t) | 2
         """)
@@ -59,6 +60,7 @@ class JoinRewriteTest {
             strings = {
                 "SELECT count(*) FROM shipments WHERE (lane_id, ship_day) IN ((1, 2), (3, 4))",
                 "SELECT * FROM shipments FULL JOIN events USING (shipment_id) FULL JOIN charges USING (shipment_id) WHERE shipment_id < 9",
+                "SELECT count(*) FROM shipments a JOIN shipments b ON b.ship_day = coalesce(a.lane_id, a.ship_day) WHERE a.ship_day > 1 AND coalesce(a.lane_id, a.ship_day) = 3",
                 "WITH p AS (SELECT 100 AS first_day) SELECT count(*) FROM shipments, p WHERE ship_day >= first_day",
                 "SELECT count(*) FROM shipments a JOIN shipments b ON b.lane_id = a.lane_id AND b.ship_day = a.ship_day - 7 WHERE a.ship_day = 100",
                 "WITH t AS (SELECT lane_id, ship_day, count(*) FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b USING (lane_id) WHERE a.ship_day = 3 AND b.ship_day = 4"

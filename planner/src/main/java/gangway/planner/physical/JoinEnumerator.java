@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import gangway.columnar.Batch;
@@ -262,32 +263,14 @@ final class JoinEnumerator {
                                             + build.cost()
                                             + strategy.cost()
                                             + outputCost
-                                            - estimateGroupingSaved(probe, build, condition, strategy),
+                                            - JoinShortcuts.estimateSavedCost(probe, build, condition, strategy),
                                     probe.isAggregated() || build.isAggregated()));
                 }
             }
         }
     }
 
-    /** The engine needs no table for the groups of a probe side that is grouped by the keys of unique build rows. */
-    private double estimateGroupingSaved(
-            JoinTree probe, JoinTree build, JoinCondition condition, JoinStrategy strategy) {
-        boolean usesBuildRows = probe.operator() instanceof JoinTree.Input(Subplan plan)
-                && (plan.node() instanceof PlanNode.Project project ? project.input() : plan.node())
-                        instanceof PlanNode.Aggregate groups
-                && groups.step() == PlanNode.Aggregate.Step.SINGLE
-                && groups.groupColumns().size() == condition.keys().size()
-                && strategy.probeMovement() == JoinStrategy.Movement.NONE
-                && (condition.type() == JoinType.INNER || condition.type() == JoinType.RIGHT)
-                && condition.residual().isEmpty()
-                && context.estimateGroups(Lists.transform(condition.keys(), KeyPair::build), build.rowCount())
-                        > 0.9 * build.rowCount();
-        int taskCount = strategy.locality().taskCount();
-        return usesBuildRows
-                ? Costs.weighWork(
-                        taskCount * Costs.estimateHashJoin(0, probe.rowCount() / taskCount, 0), 1.0 / taskCount)
-                : 0;
-    }
+    
 
     /** A later join repeats or drops a row of states exactly as it would each of the rows that the states summarize. */
     private void addAggregatedTrees(JoinedSet set) {

@@ -127,21 +127,21 @@ final class JoinGraphBuilder {
                 .filter(attachment -> attachment.type() == JoinType.SEMI)
                 .flatMap(attachment -> attachment.conjuncts().stream());
         SemiJoinReducer reducer = new SemiJoinReducer(
-                context, Stream.concat(predicates.stream(), semiJoinConjuncts).toList());
-        boolean isReducible = inputs.size() > 1 && !planner.isRecursiveTerm();
+                context, Stream.concat(predicates.stream(), semiJoinConjuncts).toList(), this::getOwnConjuncts);
+        boolean isReducible = inputs.size() > 1 && !planner.isRecursiveTerm() && !(attachments.isEmpty() && inputs.stream().map(GraphInput::node).allMatch(ScanEstimate::isFilteredScan));
         if (isReducible) {
-            reducer.addScans(inputs, this::getOwnConjuncts);
+            reducer.addScans(inputs);
         }
         List<Subplan> plans = new ArrayList<>();
         Map<Integer, QueryNode> storedInputs = new HashMap<>();
         for (GraphInput input : inputs) {
             Attachment attachment = attachments.get(input.index);
             QueryNode node = reducer.reduceInput(
-                    input, attachment == null ? JoinType.INNER : attachment.type(), getOwnConjuncts(input));
+                    input, attachment == null ? JoinType.INNER : attachment.type());
             List<ColumnReference> fields = input.selectFields(usedSlots);
             Subplan plan = planner.planExpressions(node, fields);
             plans.add(plan);
-            if (isReducible && attachment == null && ScanEstimate.findEstimate(input.node, context) == null) {
+            if (isReducible && (attachment == null || attachment.type() == JoinType.SEMI) && !ScanEstimate.isFilteredScan(input.node) && !KeySource.holdsKeys(input.node)) {
                 reducer.addPlannedInput(
                         input,
                         PlannedRel.of(plan, fields),

@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
@@ -67,6 +68,11 @@ record KeySource(
         QueryNode keys = new QueryNode.Union(List.of(rows.get()), List.of(key), List.of(List.of(field)));
         return new QueryNode.Join(
                 QueryNode.Join.Kind.SEMI, target, keys, new Comparison(ComparisonOperator.EQUAL, targetField, key));
+    }
+
+    /** Returns whether {@link #addSemiJoin} created {@code node}. Transferring keys to or from it in turn might never end. */
+    static boolean holdsKeys(QueryNode node) {
+        return node instanceof QueryNode.Union union && union.inputs().size() == 1;
     }
 
     private double countKeys(ColumnReference field) {

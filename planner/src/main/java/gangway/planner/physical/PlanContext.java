@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.EvaluationContext;
@@ -64,8 +65,8 @@ final class PlanContext {
         return sharedQueries;
     }
 
-    long getRowCount(TableDefinition table) {
-        return layout.getRowCount(table.id());
+    long getRowCount(long tableId) {
+        return layout.getRowCount(tableId);
     }
 
     long getShardRowCount(TableDefinition table, int shard) {

@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+
 import com.google.common.collect.Lists;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -18,18 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The size of a stored table's scan with its filter, before it is planned. */
 record ScanEstimate(QueryNode.Scan scan, BoundScan bound, PlanContext context) {
-    /** Returns null unless {@code node} only filters and extends a scan, and so gives the same rows when it is evaluated again. */
+    /** Returns whether {@code node} only filters and extends a stored table, and so gives the same rows when it is evaluated again. */
+    static boolean isFilteredScan(QueryNode node) {
+        return (node instanceof QueryNode.Extend extend
+                        ? isFilteredScan(extend.input())
+                        : (node instanceof QueryNode.Filter filter ? filter.input() : node) instanceof QueryNode.Scan scan
+                                && scan.table() instanceof TableDefinition)
+                && QueryNodes.isDeterministic(node);
+    }
+
+    /** Returns null unless {@code node} satisfies {@link #isFilteredScan}. */
     static @Nullable ScanEstimate findEstimate(QueryNode node, PlanContext context) {
-        if (!QueryNodes.isDeterministic(node)) {
+        if (!isFilteredScan(node)) {
             return null;
         }
         if (node instanceof QueryNode.Extend extend) {
             return findEstimate(extend.input(), context);
         }
-        if (!((node instanceof QueryNode.Filter filter ? filter.input() : node) instanceof QueryNode.Scan scan
-                && scan.table() instanceof TableDefinition table)) {
-            return null;
-        }
+        QueryNode.Scan scan = (QueryNode.Scan) (node instanceof QueryNode.Filter filter ? filter.input() : node);
+        TableDefinition table = (TableDefinition) scan.table();
         Expression predicate = node instanceof QueryNode.Filter filter ? filter.condition() : Constant.TRUE;
         return new ScanEstimate(
                 scan,
@@ -63,7 +71,7 @@ record ScanEstimate(QueryNode.Scan scan, BoundScan bound, PlanContext context) {
 
     /** Returns the rows that have one of {@code keyFraction} of all keys. The filter may select those very rows, as a date does. */
     double countMatches(double keyFraction) {
-        return Math.min(bound.rowCount(), keyFraction * context.getRowCount(getTable()));
+        return Math.min(bound.rowCount(), keyFraction * context.getRowCount(getTable().id()));
     }
 
     TableDefinition getTable() {

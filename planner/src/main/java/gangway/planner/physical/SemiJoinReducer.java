@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -52,37 +51,43 @@ final class SemiJoinReducer {
 
     private final PlanContext context;
     private final List<Expression> graphConjuncts;
+    private final Function<GraphInput, List<Expression>> ownConjuncts;
+    private final IdentityHashMap<GraphInput, ScanEstimate> scansByInput = new IdentityHashMap<>();
     private final List<KeySource> sources = new ArrayList<>();
     private final IdentityHashMap<GraphInput, Map<Integer, BitSet>> equalSlotsByInput = new IdentityHashMap<>();
 
-    /** Creates a reducer for a graph in which each result row stems from rows that satisfy {@code conjuncts}. */
-    SemiJoinReducer(PlanContext context, List<Expression> conjuncts) {
+    /**
+     * Creates a reducer for a graph in which each result row stems from rows that satisfy {@code conjuncts}.
+     *
+     * @param ownConjuncts further conjuncts without which a row of an input has no effect on the result
+     */
+    SemiJoinReducer(PlanContext context, List<Expression> conjuncts, Function<GraphInput, List<Expression>> ownConjuncts) {
+        this.ownConjuncts = ownConjuncts;
         this.context = context;
         graphConjuncts = conjuncts;
     }
 
-    /**
-     * Adds the scans among {@code inputs} as sources, smallest first. Each is restricted by the earlier ones, since a table may become selective
-     * only through those that it joins.
-     *
-     * @param ownConjuncts further conjuncts without which a row of an input has no effect on the result
-     */
-    void addScans(List<GraphInput> inputs, Function<GraphInput, List<Expression>> ownConjuncts) {
-        IdentityHashMap<GraphInput, ScanEstimate> scans = new IdentityHashMap<>();
-        List<KeySource> pending = new ArrayList<>();
+    /** Adds the scans among {@code inputs} as sources. */
+    void addScans(List<GraphInput> inputs) {
         for (GraphInput input : inputs) {
             ScanEstimate scan = ScanEstimate.findEstimate(input.node(), context);
             if (scan != null) {
-                scans.put(input, scan);
-                pending.add(KeySource.fromScan(input, scan));
+                scansByInput.put(input, scan);
+                sources.add(KeySource.fromScan(input, scan));
             }
         }
+        restrictSources();
+    }
+
+    /** Restricts each scan's source by the smaller sources, since a table may become selective only through those that it joins. */
+    private void restrictSources() {
+        List<KeySource> pending = new ArrayList<>(sources);
+        sources.clear();
         while (!pending.isEmpty()) {
             pending.sort(Comparator.comparingDouble(KeySource::rowCount));
             KeySource smallest = pending.removeFirst();
             sources.add(smallest);
-            pending.replaceAll(target -> restrictSource(
-                    target, requireNonNull(scans.get(target.input())), smallest, ownConjuncts.apply(target.input())));
+            pending.replaceAll(target -> restrictSource(target, smallest));
         }
     }
 
@@ -97,6 +102,7 @@ final class SemiJoinReducer {
                 1,
                 field -> context.estimateValues(planned.resolveFields(field)).distinctCount(),
                 field -> context.estimateValues(planned.resolveFields(field)).domainSize()));
+restrictSources();
     }
 
     /**
@@ -104,9 +110,9 @@ final class SemiJoinReducer {
      *
      * @param joinType of the join that attaches {@code input}, or {@code INNER}
      */
-    QueryNode reduceInput(GraphInput input, JoinType joinType, List<Expression> ownConjuncts) {
+    QueryNode reduceInput(GraphInput input, JoinType joinType) {
         List<Key> keys = sources.stream()
-                .flatMap(source -> findKeys(source, input, ownConjuncts).stream())
+                .flatMap(source -> findKeys(source, input).stream())
                 .toList();
         // The small side of an inner join is broadcast, and then filters the scan by itself.
         return reduceNode(input.node(), keys, joinType == JoinType.INNER ? 0 : JOINED_ROW_WORK, !joinType.hasMark());
@@ -135,9 +141,12 @@ final class SemiJoinReducer {
         }
     }
 
-    private KeySource restrictSource(
-            KeySource target, ScanEstimate scan, KeySource source, List<Expression> ownConjuncts) {
-        return findKeys(source, target.input(), ownConjuncts).stream()
+    private KeySource restrictSource(KeySource target, KeySource source) {
+        ScanEstimate scan = scansByInput.get(target.input());
+        if (scan == null) {
+            return target;
+        }
+        return findKeys(source, target.input()).stream()
                 .min(Comparator.comparingDouble(key -> key.countMatches(scan)))
                 .filter(key -> 2 * key.countMatches(scan) < target.rowCount()
                         && target.scanCount() + source.scanCount() <= MAX_SOURCE_SCAN_COUNT)
@@ -152,13 +161,13 @@ final class SemiJoinReducer {
                 .orElse(target);
     }
 
-    private List<Key> findKeys(KeySource source, GraphInput target, List<Expression> ownConjuncts) {
+    private List<Key> findKeys(KeySource source, GraphInput target) {
         List<Key> keys = new ArrayList<>();
         if (source.input().index() == target.index()) {
             return keys;
         }
         for (Map.Entry<Integer, BitSet> entry : equalSlotsByInput
-                .computeIfAbsent(target, _ -> findEqualSlots(target, ownConjuncts))
+                .computeIfAbsent(target, this::findEqualSlots)
                 .entrySet()) {
             source.input().getSlots().stream()
                     .filter(entry.getValue()::get)
@@ -171,10 +180,10 @@ final class SemiJoinReducer {
     }
 
     /** Returns, for the slots of {@code input}, the slots that equal each in every row that affects the result. */
-    private Map<Integer, BitSet> findEqualSlots(GraphInput input, List<Expression> ownConjuncts) {
+    private Map<Integer, BitSet> findEqualSlots(GraphInput input) {
         MutableGraph<Integer> slots =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
-        for (Expression conjunct : Iterables.concat(graphConjuncts, ownConjuncts)) {
+        for (Expression conjunct : Iterables.concat(graphConjuncts, ownConjuncts.apply(input))) {
             if (KeyPair.fromConjunct(conjunct)
                             instanceof KeyPair(ColumnReference left, ColumnReference right, boolean nullsEqual)
                     && !nullsEqual) {
@@ -196,13 +205,13 @@ final class SemiJoinReducer {
      * @param hasRuntimeFilter whether the join filters {@code node} by itself, if no exchange separates them
      */
     private QueryNode reduceNode(QueryNode node, List<Key> keys, double rowWork, boolean hasRuntimeFilter) {
-        if (keys.isEmpty() || !QueryNodes.isDeterministic(node)) {
+        if (keys.isEmpty() || (rowWork == 0 && ScanEstimate.isFilteredScan(node)) || !QueryNodes.isDeterministic(node)) {
             return node;
         }
         ScanEstimate scan = node instanceof QueryNode.Extend ? null : ScanEstimate.findEstimate(node, context);
         if (scan != null) {
             boolean staysInPlace = scan.isPartitionedBy(Lists.transform(keys, Key::field));
-            if (rowWork == 0 || (hasRuntimeFilter && staysInPlace)) {
+            if (hasRuntimeFilter && staysInPlace) {
                 return node;
             }
             double savedRowWork = rowWork + (staysInPlace ? 0 : SHUFFLED_ROW_WORK);
@@ -211,9 +220,7 @@ final class SemiJoinReducer {
             return best.estimateSavedWork(scan, savedRowWork) > 0 ? best.addSemiJoin(node, context) : node;
         }
         return switch (node) {
-            // A union of one branch holds the keys of a source. Restricting those in turn might never end.
-            case QueryNode.Union union
-            when union.inputs().size() > 1 ->
+            case QueryNode.Union union when !KeySource.holdsKeys(union) ->
                 new QueryNode.Union(
                         Streams.zip(
                                         union.inputs().stream(),

@@ -1,10 +1,13 @@
 package gangway.planner.rewrite;
 
+
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
+import gangway.expression.WindowFunction;
+import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
 import gangway.sql.algebra.QueryNode.Expand;
@@ -28,6 +31,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the columns that nothing uses, and the operators that only add such columns. */
 final class ColumnPruner {
@@ -79,27 +83,45 @@ final class ColumnPruner {
         };
     }
 
-    /** Returns whether {@code join} is a left join that adds no required column, and at most one group matches each row. */
+    /** Returns whether {@code join} is a left join that adds no required column, and has at most one match for each row. */
     private static boolean isRedundant(Join join, BitSet requiredIds) {
-        if (join.kind() != Join.Kind.LEFT
-                || QueryNodes.getOutputIds(join.right()).intersects(requiredIds)
-                || !(pruneDefinitions(join.right(), QueryNodes.getUsedIds(join)) instanceof Aggregate groups)) {
-            return false;
-        }
-        return matchesOneGroup(join, groups);
+        return join.kind() == Join.Kind.LEFT
+                && !QueryNodes.getOutputIds(join.right()).intersects(requiredIds)
+                && matchesOneRow(join);
     }
 
-    /** Returns whether the condition of {@code join} selects at most one of {@code groups} for each left row. */
-    static boolean matchesOneGroup(Join join, Aggregate groups) {
-        BitSet rightIds = QueryNodes.getOutputIds(groups);
+    /** Returns whether the condition of {@code join} selects at most one right row for each left row. */
+    static boolean matchesOneRow(Join join) {
+        BitSet rightIds = QueryNodes.getOutputIds(join.right());
         List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
-        return QueryNodes.isDeterministic(join)
-                && groups.keys().stream()
-                        .allMatch(key ->
-                                conjuncts.stream().anyMatch(conjunct -> fixesValue(conjunct, key.column(), rightIds)));
+        QueryNode source = join.right();
+        while ((source instanceof Extend || source instanceof Filter) && QueryNodes.isDeterministic(source)) {
+            if (source instanceof Filter filter) {
+                conjuncts.addAll(Expressions.splitConjuncts(filter.condition()));
+            }
+            source = ((QueryNode.Unary) source).input();
+        }
+        List<? extends Expression> uniqueKey = findUniqueKey(source);
+        return uniqueKey != null
+                && QueryNodes.isDeterministic(join)
+                && uniqueKey.stream().allMatch(key -> conjuncts.stream().anyMatch(conjunct -> fixesValue(conjunct, key, rightIds)));
     }
 
-    private static boolean fixesValue(Expression conjunct, ColumnReference key, BitSet rightIds) {
+    /** Returns values in which any two rows of {@code node} differ, or null if none are known. */
+    private static @Nullable List<? extends Expression> findUniqueKey(QueryNode node) {
+        return switch (node) {
+            case Aggregate groups -> Definition.getColumns(groups.keys());
+            case Window window ->
+                window.functions().stream()
+                        .filter(call -> call.value().function() == WindowFunction.ROW_NUMBER)
+                        .map(call -> QueryNodes.<Expression>concatenate(window.partitionBy(), List.of(call.column())))
+                        .findFirst()
+                        .orElse(null);
+            default -> null;
+        };
+    }
+
+    private static boolean fixesValue(Expression conjunct, Expression key, BitSet rightIds) {
         return conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
                 && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_DISTINCT)
                 && (left.equals(key) || right.equals(key))

@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
@@ -9,6 +10,7 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.RowFailures;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.JoinInequality;
 import gangway.sql.algebra.Conjuncts;
@@ -93,12 +95,8 @@ final class PredicateInference {
         valuesByColumn.forEach((column, value) -> {
             if (value instanceof ColumnReference source) {
                 renamed.addAll(transferConstraints(constraints, source, column));
-            } else if (!Predicates.isInvariant(value)) {
-                constraints.stream()
-                        .map(constraint -> Expressions.mapChildren(
-                                constraint, operand -> operand.equals(value) ? column : operand))
-                        .filter(constraint -> column.equals(Predicates.findComparedColumn(constraint)))
-                        .forEach(renamed::add);
+            } else {
+                replaceOperand(constraints, value, column).forEach(renamed::add);
             }
         });
         return renamed;
@@ -135,7 +133,7 @@ final class PredicateInference {
                         .forEach(rightFilters::add);
                 if (kind == Kind.INNER || kind == Kind.SEMI) {
                     deriveConstraints(conjunct, rightConstraints)
-                            .filter(bound -> !Conjuncts.usesOnly(bound, rightIds) && leftConstraints.add(bound))
+                            .filter(bound -> !Expressions.getColumnIndexes(bound).intersects(rightIds) && leftConstraints.add(bound))
                             .forEach(leftFilters::add);
                 }
             }
@@ -181,10 +179,27 @@ final class PredicateInference {
     }
 
     private static Stream<Expression> deriveConstraints(Expression conjunct, Set<Expression> constraints) {
-        return bindConstants(conjunct, constraints)
-                .map(List::of)
-                .orElseGet(() -> TimeBounds.deriveBounds(conjunct, constraints))
-                .stream();
+        List<Expression> derived = new ArrayList<>(
+                bindConstants(conjunct, constraints).map(List::of).orElseGet(() -> TimeBounds.deriveBounds(conjunct, constraints)));
+        if (conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second)
+                && operator == ComparisonOperator.EQUAL
+                && areInterchangeable(first.type(), second.type())
+                && !RowFailures.canFail(conjunct)) {
+            // Such as to_char(day, 'YYYY-MM') = period. A comparison of either operand applies to the other.
+            replaceOperand(constraints, first, second).forEach(derived::add);
+            replaceOperand(constraints, second, first).forEach(derived::add);
+        }
+        return derived.stream();
+    }
+
+    /** Returns the constraints that compare {@code source} with invariant values, with {@code target} in its place. */
+    private static Stream<Expression> replaceOperand(Set<Expression> constraints, Expression source, Expression target) {
+        return constraints.stream()
+                .filter(constraint -> Expressions.getChildren(constraint).contains(source)
+                        && !Predicates.isInvariant(source)
+                        && !Predicates.isInvariant(target)
+                        && Expressions.getChildren(constraint).stream().allMatch(operand -> operand.equals(source) || Predicates.isInvariant(operand)))
+                .map(constraint -> Expressions.mapChildren(constraint, operand -> operand.equals(source) ? target : operand));
     }
 
     /** Derives {@code b.year = 2026 - 1} from the conjunct {@code b.year = a.year - 1} and the constraint {@code a.year = 2026}. */

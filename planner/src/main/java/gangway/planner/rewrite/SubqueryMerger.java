@@ -52,7 +52,7 @@ final class SubqueryMerger {
         boolean isUncorrelated = join.kind() == Join.Kind.INNER
                 && aggregate.keys().isEmpty()
                 && join.condition().equals(Constant.TRUE);
-        return isUncorrelated || (join.kind() == Join.Kind.LEFT && ColumnPruner.matchesOneGroup(join, aggregate))
+        return isUncorrelated || (join.kind() == Join.Kind.LEFT && ColumnPruner.matchesOneRow(join))
                 ? aggregate
                 : null;
     }
