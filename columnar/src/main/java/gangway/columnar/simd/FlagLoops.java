@@ -19,9 +19,13 @@ public final class FlagLoops {
 
     /** Sets each flag to whether the value equals {@code marker}. */
     public static void flagEqual(int[] values, int count, int marker, boolean[] flags) {
-        int bound = Lanes.getLoopBound(count);
-        for (int index = 0; index < bound; index += INTS.length()) {
-            IntVector.fromArray(INTS, values, index).eq(marker).intoArray(flags, index);
+        int bound = Lanes.getWordLoopBound(count);
+        for (int index = 0; index < bound; index += Long.SIZE) {
+            long bits = 0;
+            for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex += INTS.length()) {
+                bits |= IntVector.fromArray(INTS, values, index + bitIndex).eq(marker).toLong() << bitIndex;
+            }
+            storeWord(bits, flags, index);
         }
         for (int index = bound; index < count; index++) {
             flags[index] = values[index] == marker;
@@ -30,9 +34,13 @@ public final class FlagLoops {
 
     /** Sets each flag to whether the value equals {@code marker}. */
     public static void flagEqual(long[] values, int count, long marker, boolean[] flags) {
-        int bound = Lanes.getLoopBound(count);
-        for (int index = 0; index < bound; index += LONGS.length()) {
-            LongVector.fromArray(LONGS, values, index).eq(marker).intoArray(flags, index);
+        int bound = Lanes.getWordLoopBound(count);
+        for (int index = 0; index < bound; index += Long.SIZE) {
+            long bits = 0;
+            for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex += LONGS.length()) {
+                bits |= LongVector.fromArray(LONGS, values, index + bitIndex).eq(marker).toLong() << bitIndex;
+            }
+            storeWord(bits, flags, index);
         }
         for (int index = bound; index < count; index++) {
             flags[index] = values[index] == marker;
@@ -112,6 +120,10 @@ public final class FlagLoops {
                                 << Integer.SIZE);
     }
 
+    /**
+     * Writes 64 flags from {@code offset}. All masks share one {@link VectorMask#intoArray}, which boxes them once three classes have
+     * called it, so only masks of bytes may.
+     */
     static void storeWord(long bits, boolean[] flags, int offset) {
         VectorMask.fromLong(BYTES, bits).intoArray(flags, offset);
         if (BYTES.length() < Long.SIZE) {
