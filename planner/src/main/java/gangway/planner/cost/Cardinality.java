@@ -1,5 +1,6 @@
 package gangway.planner.cost;
 
+
 import com.google.common.collect.Lists;
 import gangway.plan.node.JoinType;
 import java.util.Collection;
@@ -39,20 +40,16 @@ public final class Cardinality {
                     case RIGHT -> Math.max(pairCount, buildRowCount);
                     case FULL -> Math.max(pairCount, Math.max(probeRowCount, buildRowCount));
                     case MARK, NULL_AWARE_MARK -> probeRowCount;
-                    case SEMI, ANTI ->
-                        probeRowCount
-                                * estimateEmittedFraction(
-                                        type == JoinType.SEMI,
-                                        estimateGroups(Lists.transform(keys, KeyEstimate::build), buildRowCount)
-                                                / keyCount,
-                                        residualSelectivity);
-                    case RIGHT_SEMI, RIGHT_ANTI ->
-                        buildRowCount
-                                * estimateEmittedFraction(
-                                        type == JoinType.RIGHT_SEMI,
-                                        estimateGroups(Lists.transform(keys, KeyEstimate::probe), probeRowCount)
-                                                / keyCount,
-                                        residualSelectivity);
+                    case SEMI, ANTI, RIGHT_SEMI, RIGHT_ANTI -> {
+                        double probeKeyCount = estimateGroups(Lists.transform(keys, KeyEstimate::probe), probeRowCount);
+                        double buildKeyCount = estimateGroups(Lists.transform(keys, KeyEstimate::build), buildRowCount);
+                        boolean emitsProbe = type == JoinType.SEMI || type == JoinType.ANTI;
+                        boolean emitsMatches = type == JoinType.SEMI || type == JoinType.RIGHT_SEMI;
+                        // The smaller table need not have every composite key, as returns do not have every sale.
+                        double domainSize = emitsMatches ? keyCount : Math.max(keyCount, emitsProbe ? probeKeyCount : buildKeyCount);
+                        yield (emitsProbe ? probeRowCount : buildRowCount)
+                                * estimateEmittedFraction(emitsMatches, (emitsProbe ? buildKeyCount : probeKeyCount) / domainSize, residualSelectivity);
+                    }
                 });
     }
 
