@@ -1,6 +1,5 @@
 package gangway.planner;
 
-
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -37,7 +36,7 @@ final class RandomRelations {
                             "SELECT x.b AS a, x.a AS b, <aggregate> AS c FROM <source> x GROUP BY <grouping>",
                             "SELECT <aggregate> AS a, <aggregate> AS b, <aggregate> AS c FROM <source> x",
                             "SELECT DISTINCT * FROM <source> x",
-"SELECT x.* FROM <source> x LEFT JOIN (SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY <column> ORDER BY a, b, c) AS n FROM <table>) z WHERE n = 1) y ON <condition>",
+                            "SELECT x.* FROM <source> x LEFT JOIN (SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY <column> ORDER BY a, b, c) AS n FROM <table>) z WHERE n = 1) y ON <condition>",
                             "SELECT a, (SELECT count(*) FROM t1 y WHERE y.a = x.a) AS b, (SELECT sum(c) FROM t1 y WHERE y.<column> = x.<column>) AS c FROM <source> x WHERE <filter>",
                             "SELECT (SELECT min(a) FROM t2) AS a, (SELECT sum(c) FROM t2) AS b, p.v AS c FROM <source> x, (SELECT <constant> AS v) p WHERE x.<column> >= p.v",
                             "SELECT x.a, x.b, y.c FROM <source> x LEFT JOIN <source> y ON <condition> WHERE y.<column> IS NULL",

@@ -93,7 +93,7 @@ final class Testbed implements Closeable {
     }
 
     private Path createStateDirectory() throws IOException {
-        return Files.createTempDirectory(options.cacheDirectory, "cluster-");
+        return Files.createTempDirectory(Files.createDirectories(options.cacheDirectory), "cluster-");
     }
 
     private void stopSystems() {

@@ -23,7 +23,10 @@ public final class FlagLoops {
         for (int index = 0; index < bound; index += Long.SIZE) {
             long bits = 0;
             for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex += INTS.length()) {
-                bits |= IntVector.fromArray(INTS, values, index + bitIndex).eq(marker).toLong() << bitIndex;
+                bits |= IntVector.fromArray(INTS, values, index + bitIndex)
+                                .eq(marker)
+                                .toLong()
+                        << bitIndex;
             }
             storeWord(bits, flags, index);
         }
@@ -38,7 +41,10 @@ public final class FlagLoops {
         for (int index = 0; index < bound; index += Long.SIZE) {
             long bits = 0;
             for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex += LONGS.length()) {
-                bits |= LongVector.fromArray(LONGS, values, index + bitIndex).eq(marker).toLong() << bitIndex;
+                bits |= LongVector.fromArray(LONGS, values, index + bitIndex)
+                                .eq(marker)
+                                .toLong()
+                        << bitIndex;
             }
             storeWord(bits, flags, index);
         }

@@ -1,6 +1,5 @@
 package gangway.planner.cost;
 
-
 import com.google.common.collect.Lists;
 import gangway.plan.node.JoinType;
 import java.util.Collection;
@@ -46,9 +45,14 @@ public final class Cardinality {
                         boolean emitsProbe = type == JoinType.SEMI || type == JoinType.ANTI;
                         boolean emitsMatches = type == JoinType.SEMI || type == JoinType.RIGHT_SEMI;
                         // The smaller table need not have every composite key, as returns do not have every sale.
-                        double domainSize = emitsMatches ? keyCount : Math.max(keyCount, emitsProbe ? probeKeyCount : buildKeyCount);
+                        double domainSize = emitsMatches
+                                ? keyCount
+                                : Math.max(keyCount, emitsProbe ? probeKeyCount : buildKeyCount);
                         yield (emitsProbe ? probeRowCount : buildRowCount)
-                                * estimateEmittedFraction(emitsMatches, (emitsProbe ? buildKeyCount : probeKeyCount) / domainSize, residualSelectivity);
+                                * estimateEmittedFraction(
+                                        emitsMatches,
+                                        (emitsProbe ? buildKeyCount : probeKeyCount) / domainSize,
+                                        residualSelectivity);
                     }
                 });
     }

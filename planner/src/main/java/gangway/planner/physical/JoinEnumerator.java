@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import gangway.columnar.Batch;
@@ -269,8 +268,6 @@ final class JoinEnumerator {
             }
         }
     }
-
-    
 
     /** A later join repeats or drops a row of states exactly as it would each of the rows that the states summarize. */
     private void addAggregatedTrees(JoinedSet set) {

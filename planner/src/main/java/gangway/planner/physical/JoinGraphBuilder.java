@@ -128,7 +128,10 @@ final class JoinGraphBuilder {
                 .flatMap(attachment -> attachment.conjuncts().stream());
         SemiJoinReducer reducer = new SemiJoinReducer(
                 context, Stream.concat(predicates.stream(), semiJoinConjuncts).toList(), this::getOwnConjuncts);
-        boolean isReducible = inputs.size() > 1 && !planner.isRecursiveTerm() && !(attachments.isEmpty() && inputs.stream().map(GraphInput::node).allMatch(ScanEstimate::isFilteredScan));
+        boolean isReducible = inputs.size() > 1
+                && !planner.isRecursiveTerm()
+                && !(attachments.isEmpty()
+                        && inputs.stream().map(GraphInput::node).allMatch(ScanEstimate::isFilteredScan));
         if (isReducible) {
             reducer.addScans(inputs);
         }
@@ -136,12 +139,14 @@ final class JoinGraphBuilder {
         Map<Integer, QueryNode> storedInputs = new HashMap<>();
         for (GraphInput input : inputs) {
             Attachment attachment = attachments.get(input.index);
-            QueryNode node = reducer.reduceInput(
-                    input, attachment == null ? JoinType.INNER : attachment.type());
+            QueryNode node = reducer.reduceInput(input, attachment == null ? JoinType.INNER : attachment.type());
             List<ColumnReference> fields = input.selectFields(usedSlots);
             Subplan plan = planner.planExpressions(node, fields);
             plans.add(plan);
-            if (isReducible && (attachment == null || attachment.type() == JoinType.SEMI) && !ScanEstimate.isFilteredScan(input.node) && !KeySource.holdsKeys(input.node)) {
+            if (isReducible
+                    && (attachment == null || attachment.type() == JoinType.SEMI)
+                    && !ScanEstimate.isFilteredScan(input.node)
+                    && !KeySource.holdsKeys(input.node)) {
                 reducer.addPlannedInput(
                         input,
                         PlannedRel.of(plan, fields),

@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import com.google.common.collect.Lists;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
@@ -20,7 +19,8 @@ final class JoinShortcuts {
         double taskWork = 0;
         if (build.operator() instanceof JoinTree.Input(Subplan plan) && isCached(plan, condition, strategy)) {
             taskWork = Costs.estimateHashJoin(0, plan.rowCount(), plan.getRowBytes());
-        } else if (probe.operator() instanceof JoinTree.Input(Subplan plan) && isGroupedByBuildRow(plan, build, condition, strategy)) {
+        } else if (probe.operator() instanceof JoinTree.Input(Subplan plan)
+                && isGroupedByBuildRow(plan, build, condition, strategy)) {
             taskWork = Costs.estimateHashJoin(0, plan.rowCount() / taskCount, 0);
         }
         return Costs.weighWork(taskCount * taskWork, 1.0 / taskCount);
@@ -38,13 +38,16 @@ final class JoinShortcuts {
     }
 
     /** Returns whether {@code probe} is grouped by the keys of unique build rows, so that its groups need no table. */
-    private static boolean isGroupedByBuildRow(Subplan probe, JoinTree build, JoinCondition condition, JoinStrategy strategy) {
-        return (probe.node() instanceof PlanNode.Project project ? project.input() : probe.node()) instanceof PlanNode.Aggregate groups
+    private static boolean isGroupedByBuildRow(
+            Subplan probe, JoinTree build, JoinCondition condition, JoinStrategy strategy) {
+        return (probe.node() instanceof PlanNode.Project project ? project.input() : probe.node())
+                        instanceof PlanNode.Aggregate groups
                 && groups.step() == PlanNode.Aggregate.Step.SINGLE
                 && groups.groupColumns().size() == condition.keys().size()
                 && strategy.probeMovement() == JoinStrategy.Movement.NONE
                 && (condition.type() == JoinType.INNER || condition.type() == JoinType.RIGHT)
                 && condition.residual().isEmpty()
-                && probe.context().estimateGroups(Lists.transform(condition.keys(), KeyPair::build), build.rowCount()) > MIN_UNIQUE_FRACTION * build.rowCount();
+                && probe.context().estimateGroups(Lists.transform(condition.keys(), KeyPair::build), build.rowCount())
+                        > MIN_UNIQUE_FRACTION * build.rowCount();
     }
 }

@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;

@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.EvaluationContext;

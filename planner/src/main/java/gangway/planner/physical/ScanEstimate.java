@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import com.google.common.collect.Lists;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -23,7 +22,8 @@ record ScanEstimate(QueryNode.Scan scan, BoundScan bound, PlanContext context) {
     static boolean isFilteredScan(QueryNode node) {
         return (node instanceof QueryNode.Extend extend
                         ? isFilteredScan(extend.input())
-                        : (node instanceof QueryNode.Filter filter ? filter.input() : node) instanceof QueryNode.Scan scan
+                        : (node instanceof QueryNode.Filter filter ? filter.input() : node)
+                                        instanceof QueryNode.Scan scan
                                 && scan.table() instanceof TableDefinition)
                 && QueryNodes.isDeterministic(node);
     }
@@ -71,7 +71,8 @@ record ScanEstimate(QueryNode.Scan scan, BoundScan bound, PlanContext context) {
 
     /** Returns the rows that have one of {@code keyFraction} of all keys. The filter may select those very rows, as a date does. */
     double countMatches(double keyFraction) {
-        return Math.min(bound.rowCount(), keyFraction * context.getRowCount(getTable().id()));
+        return Math.min(
+                bound.rowCount(), keyFraction * context.getRowCount(getTable().id()));
     }
 
     TableDefinition getTable() {

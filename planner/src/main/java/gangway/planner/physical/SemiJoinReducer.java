@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -61,7 +60,8 @@ final class SemiJoinReducer {
      *
      * @param ownConjuncts further conjuncts without which a row of an input has no effect on the result
      */
-    SemiJoinReducer(PlanContext context, List<Expression> conjuncts, Function<GraphInput, List<Expression>> ownConjuncts) {
+    SemiJoinReducer(
+            PlanContext context, List<Expression> conjuncts, Function<GraphInput, List<Expression>> ownConjuncts) {
         this.ownConjuncts = ownConjuncts;
         this.context = context;
         graphConjuncts = conjuncts;
@@ -102,7 +102,7 @@ final class SemiJoinReducer {
                 1,
                 field -> context.estimateValues(planned.resolveFields(field)).distinctCount(),
                 field -> context.estimateValues(planned.resolveFields(field)).domainSize()));
-restrictSources();
+        restrictSources();
     }
 
     /**
@@ -166,9 +166,8 @@ restrictSources();
         if (source.input().index() == target.index()) {
             return keys;
         }
-        for (Map.Entry<Integer, BitSet> entry : equalSlotsByInput
-                .computeIfAbsent(target, this::findEqualSlots)
-                .entrySet()) {
+        for (Map.Entry<Integer, BitSet> entry :
+                equalSlotsByInput.computeIfAbsent(target, this::findEqualSlots).entrySet()) {
             source.input().getSlots().stream()
                     .filter(entry.getValue()::get)
                     .forEach(slot -> keys.add(new Key(
@@ -205,7 +204,9 @@ restrictSources();
      * @param hasRuntimeFilter whether the join filters {@code node} by itself, if no exchange separates them
      */
     private QueryNode reduceNode(QueryNode node, List<Key> keys, double rowWork, boolean hasRuntimeFilter) {
-        if (keys.isEmpty() || (rowWork == 0 && ScanEstimate.isFilteredScan(node)) || !QueryNodes.isDeterministic(node)) {
+        if (keys.isEmpty()
+                || (rowWork == 0 && ScanEstimate.isFilteredScan(node))
+                || !QueryNodes.isDeterministic(node)) {
             return node;
         }
         ScanEstimate scan = node instanceof QueryNode.Extend ? null : ScanEstimate.findEstimate(node, context);
@@ -220,7 +221,8 @@ restrictSources();
             return best.estimateSavedWork(scan, savedRowWork) > 0 ? best.addSemiJoin(node, context) : node;
         }
         return switch (node) {
-            case QueryNode.Union union when !KeySource.holdsKeys(union) ->
+            case QueryNode.Union union
+            when !KeySource.holdsKeys(union) ->
                 new QueryNode.Union(
                         Streams.zip(
                                         union.inputs().stream(),

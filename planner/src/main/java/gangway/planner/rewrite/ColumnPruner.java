@@ -1,6 +1,5 @@
 package gangway.planner.rewrite;
 
-
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -104,7 +103,8 @@ final class ColumnPruner {
         List<? extends Expression> uniqueKey = findUniqueKey(source);
         return uniqueKey != null
                 && QueryNodes.isDeterministic(join)
-                && uniqueKey.stream().allMatch(key -> conjuncts.stream().anyMatch(conjunct -> fixesValue(conjunct, key, rightIds)));
+                && uniqueKey.stream()
+                        .allMatch(key -> conjuncts.stream().anyMatch(conjunct -> fixesValue(conjunct, key, rightIds)));
     }
 
     /** Returns values in which any two rows of {@code node} differ, or null if none are known. */

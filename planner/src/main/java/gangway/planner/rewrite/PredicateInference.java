@@ -1,6 +1,5 @@
 package gangway.planner.rewrite;
 
-
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
@@ -133,7 +132,9 @@ final class PredicateInference {
                         .forEach(rightFilters::add);
                 if (kind == Kind.INNER || kind == Kind.SEMI) {
                     deriveConstraints(conjunct, rightConstraints)
-                            .filter(bound -> !Expressions.getColumnIndexes(bound).intersects(rightIds) && leftConstraints.add(bound))
+                            .filter(bound ->
+                                    !Expressions.getColumnIndexes(bound).intersects(rightIds)
+                                            && leftConstraints.add(bound))
                             .forEach(leftFilters::add);
                 }
             }
@@ -179,8 +180,9 @@ final class PredicateInference {
     }
 
     private static Stream<Expression> deriveConstraints(Expression conjunct, Set<Expression> constraints) {
-        List<Expression> derived = new ArrayList<>(
-                bindConstants(conjunct, constraints).map(List::of).orElseGet(() -> TimeBounds.deriveBounds(conjunct, constraints)));
+        List<Expression> derived = new ArrayList<>(bindConstants(conjunct, constraints)
+                .map(List::of)
+                .orElseGet(() -> TimeBounds.deriveBounds(conjunct, constraints)));
         if (conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second)
                 && operator == ComparisonOperator.EQUAL
                 && areInterchangeable(first.type(), second.type())
@@ -193,13 +195,16 @@ final class PredicateInference {
     }
 
     /** Returns the constraints that compare {@code source} with invariant values, with {@code target} in its place. */
-    private static Stream<Expression> replaceOperand(Set<Expression> constraints, Expression source, Expression target) {
+    private static Stream<Expression> replaceOperand(
+            Set<Expression> constraints, Expression source, Expression target) {
         return constraints.stream()
                 .filter(constraint -> Expressions.getChildren(constraint).contains(source)
                         && !Predicates.isInvariant(source)
                         && !Predicates.isInvariant(target)
-                        && Expressions.getChildren(constraint).stream().allMatch(operand -> operand.equals(source) || Predicates.isInvariant(operand)))
-                .map(constraint -> Expressions.mapChildren(constraint, operand -> operand.equals(source) ? target : operand));
+                        && Expressions.getChildren(constraint).stream()
+                                .allMatch(operand -> operand.equals(source) || Predicates.isInvariant(operand)))
+                .map(constraint ->
+                        Expressions.mapChildren(constraint, operand -> operand.equals(source) ? target : operand));
     }
 
     /** Derives {@code b.year = 2026 - 1} from the conjunct {@code b.year = a.year - 1} and the constraint {@code a.year = 2026}. */

@@ -52,9 +52,7 @@ final class SubqueryMerger {
         boolean isUncorrelated = join.kind() == Join.Kind.INNER
                 && aggregate.keys().isEmpty()
                 && join.condition().equals(Constant.TRUE);
-        return isUncorrelated || (join.kind() == Join.Kind.LEFT && ColumnPruner.matchesOneRow(join))
-                ? aggregate
-                : null;
+        return isUncorrelated || (join.kind() == Join.Kind.LEFT && ColumnPruner.matchesOneRow(join)) ? aggregate : null;
     }
 
     /** Returns {@code node} with the columns of the right input of {@code later}, or null if no join below it is equivalent. */
