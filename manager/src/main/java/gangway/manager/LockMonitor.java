@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 final class LockMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LockMonitor.class);
     private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long MIN_LOGGED_MILLIS = 25;
+    private static final long MIN_LOGGED_MILLIS = Long.getLong("gangway.minLoggedLockMillis", 25);
 
     private long intervalStartNanos = System.nanoTime();
     private long longestHoldNanos;

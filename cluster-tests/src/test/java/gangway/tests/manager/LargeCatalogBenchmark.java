@@ -2,8 +2,10 @@ package gangway.tests.manager;
 
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import gangway.control.catalog.Assignment;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.ticket.Grant;
@@ -33,6 +35,8 @@ final class LargeCatalogBenchmark {
     private static final int COORDINATOR_COUNT = Integer.getInteger("gangway.coordinatorCount", 50);
     private static final Duration LOAD_DURATION = Duration.ofSeconds(Integer.getInteger("gangway.loadSeconds", 600));
     private static final Duration PHASE_DURATION = Duration.ofSeconds(Integer.getInteger("gangway.phaseSeconds", 5));
+    private static final boolean SKIPS_FAULTS = Boolean.getBoolean("gangway.skipFaults");
+    private static final int SMALL_TABLE_COUNT = 10;
     private static final int WORKER_COUNT = 400;
     private static final int TEAM_COUNT = 60;
     private static final int CLIENT_COUNT = 600;
@@ -57,33 +61,52 @@ final class LargeCatalogBenchmark {
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES)
     void measureLargeCatalog() throws Exception {
-        loadCatalog();
-        measureCost("commit of 250 shards", 8, this::writeRandomTable);
-        measureCost("CREATE and DROP TABLE", 8, () -> tables.createAndDropTable(getRandomCoordinator()));
-        measureCost("grant", CLIENT_COUNT, this::requestGrant);
-        if (LOAD_DURATION.isPositive()) {
-            measureCoordinatorStart();
-            measureLoadAndFaults();
-        }
+        startNodes();
+        loadTables(SMALL_TABLE_COUNT);
+        measureCosts("warm-up");
+        measureCosts(SMALL_TABLE_COUNT + " tables");
+        loadTables(TABLE_COUNT - SMALL_TABLE_COUNT);
+        measureCosts(TABLE_COUNT + " tables");
+        measureCoordinatorStart();
+        measureLoadAndFaults();
     }
 
     private void measureLoadAndFaults() throws Exception {
         try (SyntheticLoad commits = SyntheticLoad.startPaced(COMMITS_PER_SECOND, this::writeRandomTable)) {
             measureMixedLoad(commits);
+            if (SKIPS_FAULTS) {
+                return;
+            }
             try (SyntheticLoad grants = SyntheticLoad.startPaced(2_000, this::requestGrant)) {
                 System.out.println("grants without a fault: " + grants.measureInterval(PHASE_DURATION));
                 workers.getLast().killWorker();
-                System.out.println("grants after a worker's loss: " + grants.measureInterval(PHASE_DURATION));
+                awaitPlacement(WORKER_COUNT - 1, /* hasReplicas= */ false);
+                System.out.println(
+                        "grants from a worker's loss to its replacement: " + grants.measureInterval(Duration.ZERO));
                 nodes.startStorageWorker("added");
-                System.out.println("grants after adding a worker: " + grants.measureInterval(PHASE_DURATION));
+                awaitPlacement(WORKER_COUNT, /* hasReplicas= */ true);
+                System.out.println("grants while a new worker is filled: " + grants.measureInterval(Duration.ZERO));
             }
             measureFailover(/* losesDisk= */ false);
             measureFailover(/* losesDisk= */ true);
         }
     }
 
-    private void loadCatalog() throws IOException {
+    /** Waits until no shard is moving, and the worker has some replicas or none. */
+    private void awaitPlacement(int workerIndex, boolean hasReplicas) {
+        await().atMost(Duration.ofMinutes(3)).until(() -> {
+            List<Assignment> replicas = coordinators.getFirst().getCatalog().groups().values().stream()
+                    .flatMap(group -> group.shards().stream())
+                    .flatMap(shard -> shard.assignments().stream())
+                    .toList();
+            return replicas.stream().allMatch(Assignment::isComplete)
+                    && replicas.stream().anyMatch(replica -> replica.workerIndex() == workerIndex) == hasReplicas;
+        });
+    }
+
+    private void startNodes() throws IOException {
         managers = new ManagerProcesses(directory, 3);
+        managers.awaitElection();
         nodes = new SyntheticNodes(managers.listAddresses(), 0);
         SyntheticCoordinator coordinator = nodes.startCoordinator();
         coordinators.add(coordinator);
@@ -97,11 +120,21 @@ final class LargeCatalogBenchmark {
         coordinator.commitChanges(Stream.concat(
                         Stream.of(SyntheticTables.TEAM),
                         IntStream.range(0, TEAM_COUNT).mapToObj(index -> "team-" + index))
-                .map(team -> new CatalogChange.CreateTeam(team, TeamOptions.NONE, false))
+                .map(team -> new CatalogChange.CreateTeam(
+                        team, new TeamOptions(null, null, null, null, null, 1L << 50), false))
                 .toArray(CatalogChange[]::new));
+    }
+
+    private void loadTables(int tableCount) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        tables.loadTables(coordinator, TABLE_COUNT);
-        System.out.printf("created and wrote %s tables in %s%n", TABLE_COUNT, stopwatch);
+        tables.loadTables(coordinators.getFirst(), tableCount);
+        System.out.printf("created and wrote %s tables in %s%n", tableCount, stopwatch);
+    }
+
+    private void measureCosts(String label) throws InterruptedException {
+        measureCost(label + ", commit of 250 shards", 8, this::writeRandomTable);
+        measureCost(label + ", CREATE and DROP TABLE", 8, () -> tables.createAndDropTable(getRandomCoordinator()));
+        measureCost(label + ", grant", CLIENT_COUNT, this::requestGrant);
     }
 
     private void measureCost(String name, int clientCount, Supplier<CompletableFuture<?>> operation)
@@ -163,11 +196,8 @@ final class LargeCatalogBenchmark {
         System.out.printf("rejoin with %s disk: %s%n", losesDisk ? "an empty" : "its", stopwatch);
     }
 
-    /** Writes one of up to 1,000 busy tables. One write in eight replaces the earlier ones, as a compaction does. */
     private CompletableFuture<?> writeRandomTable() {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        return tables.writeTable(
-                getRandomCoordinator(), 1 + random.nextInt(Math.min(TABLE_COUNT, 1_000)), random.nextInt(8) == 0);
+        return tables.writeBusyTable(getRandomCoordinator());
     }
 
     private CompletableFuture<?> requestGrant() {

@@ -53,9 +53,17 @@ final class ManagerProcesses implements AutoCloseable {
         processes.put(index, builder.start());
     }
 
+    void awaitElection() {
+        IntStream.range(0, managerCount).forEach(index -> awaitRejoin(index, 0));
+    }
+
     void startAndAwaitRejoin(int index) throws IOException {
         int logOffset = readLog(index).length();
         startManager(index);
+        awaitRejoin(index, logOffset);
+    }
+
+    private void awaitRejoin(int index, int logOffset) {
         waitUntilAsserted(() -> assertThat(readLog(index).substring(logOffset)).containsAnyOf("Following", "Leading"));
     }
 

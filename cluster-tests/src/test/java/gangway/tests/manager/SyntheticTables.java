@@ -22,16 +22,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Creates and writes tables of 400 shards and 10 columns, whose ids count from 1. */
+/** Creates and writes tables of 400 shards and 10 columns. */
 final class SyntheticTables {
     static final String TEAM = "loader";
     private static final int SHARD_COUNT = 400;
     private static final int SHARDS_PER_WRITE = 250;
+    private static final int BUSY_TABLE_COUNT = 1_000;
     private static final List<ColumnDefinition> COLUMNS = IntStream.range(0, 10)
             .mapToObj(id -> new ColumnDefinition(id, "column_" + id, DataType.BIGINT, true))
             .toList();
 
     private final AtomicLong lastTableId = new AtomicLong();
+    private final List<Long> busyTableIds = new ArrayList<>();
 
     /** Adds tables that each have one write. */
     void loadTables(SyntheticCoordinator coordinator, int tableCount) {
@@ -39,6 +41,9 @@ final class SyntheticTables {
             CompletableFuture<?>[] loads = new CompletableFuture<?>[Math.min(100, tableCount - loadedCount)];
             Arrays.setAll(loads, _ -> {
                 CatalogChange.CreateTable create = planCreation(coordinator);
+                if (busyTableIds.size() < BUSY_TABLE_COUNT) {
+                    busyTableIds.add(create.definition().id());
+                }
                 return coordinator
                         .startCommit(List.of(create), List.of())
                         .thenCompose(
@@ -58,8 +63,14 @@ final class SyntheticTables {
                         List.of()));
     }
 
+    /** One write in eight replaces the table's earlier ones, as a compaction does. */
+    CompletableFuture<?> writeBusyTable(SyntheticCoordinator coordinator) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        return writeTable(coordinator, busyTableIds.get(random.nextInt(busyTableIds.size())), random.nextInt(8) == 0);
+    }
+
     /** Commits a write to 250 shards. With {@code truncates}, it replaces the table's rows, so that workers delete files. */
-    CompletableFuture<?> writeTable(SyntheticCoordinator coordinator, long tableId, boolean truncates) {
+    private CompletableFuture<?> writeTable(SyntheticCoordinator coordinator, long tableId, boolean truncates) {
         return coordinator.commitWrite(TEAM, writeId -> {
             CatalogChange write = createWrite(coordinator.getCatalog(), tableId, writeId);
             return truncates ? List.of(new CatalogChange.TruncateTable(tableId), write) : List.of(write);
