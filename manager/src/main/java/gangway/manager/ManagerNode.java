@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 public final class ManagerNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ManagerNode.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+    /** Long enough for an I/O thread to take the lock between two portions of a replay. */
+    private static final Duration REPLAY_TICK_INTERVAL = Duration.ofMillis(1);
+
     private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(2);
 
     private final long startNanos = System.nanoTime();
@@ -127,8 +130,12 @@ public final class ManagerNode implements AutoCloseable {
                 replica.controller().onTick(replica.raft().getReplicationProgress());
                 logStatus(replica.raft().getStatus());
             });
-            Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
+            Uninterruptibles.sleepUninterruptibly(isReplaying() ? REPLAY_TICK_INTERVAL : TICK_INTERVAL);
         }
+    }
+
+    private synchronized boolean isReplaying() {
+        return openReplica != null && openReplica.raft().hasUnappliedEntries();
     }
 
     private void logStatus(Status status) {

@@ -32,6 +32,7 @@ final class MicroRaftDriver {
 
     private final int self;
     private final int snapshotInterval;
+    private final int maxAppliedBytes;
     private final RaftLog log;
     private final RaftHost host;
     private final ObjIntConsumer<PeerMessage> network;
@@ -50,6 +51,9 @@ final class MicroRaftDriver {
 
     private boolean isHandlingAcknowledgment;
     private @Nullable Throwable stateMachineFailure;
+    /** MicroRaft has passed on the entries up to this index. The host gets them in portions, so that no step is long. */
+    private long committedIndex;
+
     private long appliedIndex;
 
     /** The applied index at the last chunk request. A new snapshot would restart the transfer. */
@@ -61,12 +65,14 @@ final class MicroRaftDriver {
     MicroRaftDriver(
             ReplicaConfig config,
             RaftLog log,
+            @Nullable SnapshotContents storedSnapshot,
             RaftHost host,
             ObjIntConsumer<PeerMessage> network,
             Random random,
             long nowMillis) {
         self = config.self();
         snapshotInterval = config.snapshotInterval();
+        maxAppliedBytes = config.maxMessageBytes();
         this.log = log;
         this.host = host;
         this.network = network;
@@ -78,7 +84,7 @@ final class MicroRaftDriver {
         StoredState state = log.getState();
         node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModel.GROUP_ID)
-                .setRestoredState(model.toRestoredState(state, host))
+                .setRestoredState(model.toRestoredState(state, storedSnapshot))
                 .setConfig(MicroRaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(snapshotInterval)
                         .setMaxPendingLogEntryCount(state.entries().size() + snapshotInterval)
@@ -109,6 +115,10 @@ final class MicroRaftDriver {
         return new ReplicationProgress(appliedIndex, replicatedIndex);
     }
 
+    boolean hasUnappliedEntries() {
+        return appliedIndex < committedIndex;
+    }
+
     boolean isReadyToPropose() {
         return isLeadershipReported && appliedIndex == log.getLastPosition().index();
     }
@@ -125,7 +135,7 @@ final class MicroRaftDriver {
      */
     void compactLog(long minimumBytes) {
         long growthFactor = host.isSnapshotRequired() ? PADDING_GROWTH_FACTOR : log.getGrowthFactor(minimumBytes);
-        if (growthFactor == 0 || getLeader() == HardState.NO_MEMBER) {
+        if (growthFactor == 0 || hasUnappliedEntries() || getLeader() == HardState.NO_MEMBER) {
             return;
         }
         int minimumDistance = snapshotInterval / 10 + 1;
@@ -169,8 +179,8 @@ final class MicroRaftDriver {
             case Rejection rejection when rejection.term() == getTerm() -> handleRejection(sender, rejection);
             // MicroRaft would not answer, and the leader would offer the same snapshot indefinitely.
             case SnapshotTransfer transfer
-            when transfer.term() == getTerm() && transfer.position().index() < appliedIndex ->
-                network.accept(new Acknowledgment(getTerm(), transfer.sequence(), appliedIndex), sender);
+            when transfer.term() == getTerm() && transfer.position().index() < committedIndex ->
+                network.accept(new Acknowledgment(getTerm(), transfer.sequence(), committedIndex), sender);
             case SnapshotTransfer transfer -> handleTransfer(sender, transfer);
             case ChunkRequest request -> {
                 if (request.term() == getTerm() && getLeader() == self) {
@@ -235,6 +245,21 @@ final class MicroRaftDriver {
             }
             scheduler.setFailedElectionCount(getTerm() - lastTermWithLeader);
         }
+        applyEntries(maxAppliedBytes);
+    }
+
+    /** Applies committed entries up to the first with which the payloads reach {@code maxBytes}. */
+    private void applyEntries(long maxBytes) {
+        for (long byteCount = 0; hasUnappliedEntries() && byteCount < maxBytes; ) {
+            RaftEntry entry = log.getEntry(++appliedIndex);
+            byteCount += entry.payload().length;
+            if (entry.payload().length > 0) {
+                host.applyPayload(entry.payload());
+            } else if (!isLeadershipReported && getLeader() == self && entry.term() == getTerm()) {
+                isLeadershipReported = true;
+                host.onLeadershipGained(getTerm());
+            }
+        }
     }
 
     private void reportLostLeadership() {
@@ -287,27 +312,20 @@ final class MicroRaftDriver {
     private final class HostStateMachine implements StateMachine {
         @Override
         public @Nullable Object runOperation(long index, Object operation) {
-            runGuarded(() -> {
-                byte[] payload = (byte[]) operation;
-                appliedIndex = index;
-                reportLostLeadership();
-                if (log.getHardState().diskStatus() == DiskStatus.RECOVERY_SOURCE) {
-                    log.setHardState(log.getHardState().withDiskStatus(DiskStatus.INTACT));
-                }
-                if (payload.length > 0) {
-                    host.applyPayload(payload);
-                } else if (!isLeadershipReported && getLeader() == self && log.getEntryTerm(index) == getTerm()) {
-                    isLeadershipReported = true;
-                    host.onLeadershipGained(getTerm());
-                }
-            });
+            committedIndex = index;
+            if (log.getHardState().diskStatus() == DiskStatus.RECOVERY_SOURCE) {
+                log.setHardState(log.getHardState().withDiskStatus(DiskStatus.INTACT));
+            }
             return null;
         }
 
         @Override
         public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-            runGuarded(() ->
-                    chunkConsumer.accept(new SnapshotContents(log.startCompaction(index, host.captureState()), null)));
+            runGuarded(() -> {
+                reportLostLeadership();
+                applyEntries(Long.MAX_VALUE);
+                chunkConsumer.accept(new SnapshotContents(log.startCompaction(index, host.captureState()), null));
+            });
         }
 
         @Override
@@ -315,6 +333,7 @@ final class MicroRaftDriver {
             runGuarded(() -> {
                 SnapshotContents contents = (SnapshotContents) chunks.getFirst();
                 log.installSnapshot(index, contents.state().join());
+                committedIndex = index;
                 appliedIndex = index;
                 snapshotReceiver = null;
                 requireNonNull(contents.restoreAction()).run();

@@ -52,12 +52,9 @@ final class MicroRaftModel {
                 .build();
     }
 
-    RestoredRaftState toRestoredState(StoredState state, RaftHost host) {
+    RestoredRaftState toRestoredState(StoredState state, @Nullable SnapshotContents snapshot) {
         LogPosition base = state.snapshot().position();
-        List<SnapshotChunk> chunks = base.index() == 0
-                ? List.of()
-                : List.of(createChunk(
-                        base, SnapshotContents.decodeState(state.snapshot().state(), host)));
+        List<SnapshotChunk> chunks = snapshot == null ? List.of() : List.of(createChunk(base, snapshot));
         return new RestoredRaftState(
                 FACTORY.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(new MemberEndpoint(config.self()))

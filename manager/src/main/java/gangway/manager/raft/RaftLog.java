@@ -31,6 +31,9 @@ final class RaftLog implements RaftStore {
     private Snapshot snapshot;
     private long appendedBytes;
     private @Nullable CompletableFuture<Snapshot> pendingSnapshot;
+    /** The background write of the log that follows {@link #pendingSnapshot}. */
+    private @Nullable CompletableFuture<?> pendingLog;
+
     private int lastChunkTerm;
 
     RaftLog(StoredState state, RaftStorage storage, Executor snapshotExecutor) {
@@ -59,8 +62,8 @@ final class RaftLog implements RaftStore {
         return getState().getLastPosition();
     }
 
-    int getEntryTerm(long index) {
-        return entries.get(countEntriesUpTo(index) - 1).term();
+    RaftEntry getEntry(long index) {
+        return entries.get(countEntriesUpTo(index) - 1);
     }
 
     /**
@@ -73,8 +76,9 @@ final class RaftLog implements RaftStore {
 
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
     CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
-        LogPosition position = new LogPosition(getEntryTerm(index), index);
+        LogPosition position = new LogPosition(getEntry(index).term(), index);
         pendingSnapshot = storeInBackground(position, state, Function.identity());
+        pendingLog = null;
         return pendingSnapshot.thenApply(Snapshot::state);
     }
 
@@ -85,12 +89,20 @@ final class RaftLog implements RaftStore {
                 () -> continuation.apply(storeSnapshot(position, state.get())), snapshotExecutor);
     }
 
-    /** Discards the entries that the background snapshot covers, if it has become durable. */
+    /** Discards the entries that the background snapshot covers, once it and most of the next log are durable. */
     void finishCompaction() {
-        if (pendingSnapshot != null && pendingSnapshot.isDone()) {
-            Snapshot storedSnapshot = pendingSnapshot.join();
-            adoptSnapshot(
-                    storedSnapshot, countEntriesUpTo(storedSnapshot.position().index()));
+        if (pendingSnapshot == null || !pendingSnapshot.isDone()) {
+            return;
+        }
+        Snapshot storedSnapshot = pendingSnapshot.join();
+        int coveredCount = countEntriesUpTo(storedSnapshot.position().index());
+        if (pendingLog == null) {
+            List<RaftEntry> laterEntries = List.copyOf(entries.subList(coveredCount, entries.size()));
+            pendingLog = CompletableFuture.runAsync(
+                    () -> prepareLog(storedSnapshot.position(), laterEntries), snapshotExecutor);
+        } else if (pendingLog.isDone()) {
+            pendingLog.join();
+            adoptSnapshot(storedSnapshot, coveredCount);
         }
     }
 
@@ -105,6 +117,7 @@ final class RaftLog implements RaftStore {
         entries.subList(0, discardedEntryCount).clear();
         snapshot = storedSnapshot;
         pendingSnapshot = null;
+        pendingLog = null;
         replaceStoredLog();
     }
 
@@ -113,6 +126,14 @@ final class RaftLog implements RaftStore {
             Snapshot newSnapshot = new Snapshot(position, state);
             storage.writeSnapshot(newSnapshot);
             return newSnapshot;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void prepareLog(LogPosition base, List<RaftEntry> laterEntries) {
+        try {
+            storage.prepareLog(base, laterEntries);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

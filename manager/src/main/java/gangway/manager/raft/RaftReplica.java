@@ -52,6 +52,9 @@ public final class RaftReplica {
     /** Null until the member first stops being passive. */
     private @Nullable MicroRaftDriver driver;
 
+    /** The stored snapshot until the driver takes it. It is decoded before the first packet, which would otherwise wait. */
+    private @Nullable SnapshotContents storedSnapshot;
+
     private long nextProbeMillis;
 
     public RaftReplica(
@@ -68,6 +71,9 @@ public final class RaftReplica {
         log = new RaftLog(state, storage, snapshotExecutor);
         identity = new ClusterIdentity(config.memberCount(), log, host);
         rejoin = new Rejoin(config.memberCount(), random.nextLong());
+        storedSnapshot = state.snapshot().position().index() == 0
+                ? null
+                : SnapshotContents.decodeState(state.snapshot().state(), host);
         startMillis = nowMillis;
         nextProbeMillis = nowMillis;
     }
@@ -79,6 +85,9 @@ public final class RaftReplica {
             }
             return rejoin.hasAllReplies() ? Status.QUORUM_LOST : Status.AWAITING_MEMBERS;
         }
+        if (hasUnappliedEntries()) {
+            return Status.CATCHING_UP;
+        }
         if (driver == null || driver.getLeader() == HardState.NO_MEMBER) {
             return Status.AWAITING_LEADER;
         }
@@ -87,6 +96,11 @@ public final class RaftReplica {
 
     public ReplicationProgress getReplicationProgress() {
         return driver == null ? new ReplicationProgress(0, 0) : driver.getReplicationProgress();
+    }
+
+    /** Returns whether committed entries await further calls of {@link #onTick}, as after a restart. */
+    public boolean hasUnappliedEntries() {
+        return driver != null && driver.hasUnappliedEntries();
     }
 
     /** Returns whether this member leads and has no uncommitted entry. */
@@ -207,7 +221,8 @@ public final class RaftReplica {
             // This member may have voted in the current term, so it gives no other member its vote.
             log.setHardState(log.getHardState().withVote(getTerm(), config.self()));
             flushLog();
-            driver = new MicroRaftDriver(config, log, host, this::sendMessage, random, nowMillis);
+            driver = new MicroRaftDriver(config, log, storedSnapshot, host, this::sendMessage, random, nowMillis);
+            storedSnapshot = null;
         }
     }
 

@@ -12,8 +12,14 @@ public interface RaftStorage extends Flushable {
     /** Buffers the replacement of all entries from {@code firstIndex} on, until {@link #flush} makes it durable. */
     void writeEntries(long firstIndex, List<RaftEntry> entries);
 
-    /** Durably replaces the snapshot, unless a newer one is stored. Unlike the other methods, it is thread-safe. */
+    /** Durably replaces the snapshot, unless a newer one is stored. Any thread may call this. */
     void writeSnapshot(Snapshot snapshot) throws IOException;
+
+    /**
+     * Writes the start of the next log ahead of {@link #replaceLog}, which then adds only what differs. It changes no stored
+     * state. Any thread may call this, one at a time.
+     */
+    default void prepareLog(LogPosition base, List<RaftEntry> entries) throws IOException {}
 
     /** Durably replaces the log. {@code base} is the stored snapshot's position. This precedes all buffered writes. */
     void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException;

@@ -45,27 +45,35 @@ final class BlockFile implements Closeable {
      */
     record Contents(List<byte[]> payloads, int length, boolean isDamaged) {}
 
+    private final Path temporaryFile;
     private final FileChannel channel;
     private long endOffset;
     private long allocatedBytes;
 
-    private BlockFile(FileChannel channel) {
-        this.channel = channel;
+    private BlockFile(Path temporaryFile) throws IOException {
+        this.temporaryFile = temporaryFile;
+        channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING);
     }
 
-    /** Atomically replaces {@code file} with one that holds one block, and opens it for appending. */
-    static BlockFile replaceFile(Path file, byte[] payload) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        BlockFile blockFile = new BlockFile(FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING));
-        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
-            blockFile.appendBlock(payload);
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
-            directory.force(true);
+    /** Creates or overwrites {@code temporaryFile} with one block, and opens it for appending. */
+    static BlockFile createFile(Path temporaryFile, byte[] payload) throws IOException {
+        BlockFile blockFile = new BlockFile(temporaryFile);
+        try {
+            // The sync of one large write would delay those of the log on the same disk.
+            blockFile.writeBlock(payload, /* syncsEachPart= */ true);
             return blockFile;
         } catch (IOException exception) {
             blockFile.close();
             Files.deleteIfExists(temporaryFile);
             throw exception;
+        }
+    }
+
+    /** Atomically and durably replaces {@code file} with this one. */
+    void replaceFile(Path file) throws IOException {
+        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+            directory.force(true);
         }
     }
 
@@ -75,17 +83,22 @@ final class BlockFile implements Closeable {
 
     /** Appends a block durably. */
     void appendBlock(byte[] payload) throws IOException {
-        writeBlock(payload);
+        writeBlock(payload, /* syncsEachPart= */ false);
+    }
+
+    private void writeBlock(byte[] payload, boolean syncsEachPart) throws IOException {
+        writeBytes(createHeader(payload), endOffset, syncsEachPart);
+        writeBytes(payload, endOffset + HEADER_BYTES, syncsEachPart);
         endOffset += HEADER_BYTES + payload.length;
         if (endOffset + HEADER_BYTES > allocatedBytes) {
             // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
-            writeBytes(new byte[PREALLOCATION_BYTES], endOffset);
+            writeBytes(new byte[PREALLOCATION_BYTES], endOffset, syncsEachPart);
             allocatedBytes = endOffset + PREALLOCATION_BYTES;
         }
         channel.force(false);
     }
 
-    private void writeBlock(byte[] payload) throws IOException {
+    private static byte[] createHeader(byte[] payload) {
         byte[] header = new byte[HEADER_BYTES];
         ByteBuffer fields = ByteBuffer.wrap(header)
                 .putInt(MAGIC)
@@ -93,13 +106,15 @@ final class BlockFile implements Closeable {
                 .putInt(LogEntry.CURRENT_FORMAT_VERSION)
                 .putInt(payload.length);
         fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
-        writeBytes(header, endOffset);
-        writeBytes(payload, endOffset + HEADER_BYTES);
+        return header;
     }
 
-    private void writeBytes(byte[] bytes, long fileOffset) throws IOException {
+    private void writeBytes(byte[] bytes, long fileOffset, boolean syncsEachPart) throws IOException {
         int writtenBytes = 0;
         while (writtenBytes < bytes.length) {
+            if (syncsEachPart && writtenBytes > 0) {
+                channel.force(false);
+            }
             int length = Math.min(PREALLOCATION_BYTES, bytes.length - writtenBytes);
             writtenBytes += channel.write(ByteBuffer.wrap(bytes, writtenBytes, length), fileOffset + writtenBytes);
         }

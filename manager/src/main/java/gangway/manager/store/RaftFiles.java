@@ -20,8 +20,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,11 +42,15 @@ public final class RaftFiles implements RaftStorage, Closeable {
      */
     public record Contents(List<String> members, StoredState state) {}
 
+    /** A log file that is not installed yet. */
+    private record NextLog(Header header, List<RaftEntry> entries, BlockFile file) {}
+
     private final Path logFile;
     private final Path lengthFile;
     private final Path snapshotFile;
     private final List<String> members;
     private final List<LogFileRecord> unflushedRecords = new ArrayList<>();
+    private final AtomicReference<@Nullable NextLog> preparedLog = new AtomicReference<>();
     private LogPosition snapshotPosition = LogPosition.START;
     private @Nullable BlockFile openLog;
     private @Nullable LengthFile openLength;
@@ -127,29 +134,74 @@ public final class RaftFiles implements RaftStorage, Closeable {
     @Override
     public synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
         if (snapshot.position().index() > snapshotPosition.index()) {
-            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(snapshot)).close();
+            try (BlockFile file = BlockFile.createFile(
+                    snapshotFile.resolveSibling("snapshot.tmp"), SNAPSHOT_CODEC.encode(snapshot))) {
+                file.replaceFile(snapshotFile);
+            }
             snapshotPosition = snapshot.position();
         }
     }
 
     @Override
+    public void prepareLog(LogPosition base, List<RaftEntry> entries) throws IOException {
+        discardLog(preparedLog.getAndSet(null));
+        preparedLog.set(createLog("log.next", base, entries));
+    }
+
+    @Override
     public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException {
-        long logId = ThreadLocalRandom.current().nextLong();
-        Block block = new Block(List.of(
-                new Header(members, base, logId), new StateChange(hardState), new Entries(base.index() + 1, entries)));
-        close();
-        openLog = BlockFile.replaceFile(logFile, BLOCK_CODEC.encode(block));
-        openLength = new LengthFile(lengthFile, logId);
+        NextLog next = preparedLog.getAndSet(null);
+        if (next == null || !next.header().base().equals(base)) {
+            discardLog(next);
+            next = createLog("log.tmp", base, entries);
+        }
+        BlockFile previousLog = openLog;
+        openLog = next.file();
+        try (LengthFile _ = openLength) {
+            int mismatchIndex = Arrays.mismatch(next.entries().toArray(), entries.toArray());
+            int storedCount = mismatchIndex < 0 ? entries.size() : mismatchIndex;
+            openLog.appendBlock(BLOCK_CODEC.encode(new Block(List.of(
+                    new StateChange(hardState),
+                    new Entries(base.index() + 1 + storedCount, entries.subList(storedCount, entries.size()))))));
+            openLog.replaceFile(logFile);
+        } finally {
+            closeInBackground(previousLog);
+        }
+        openLength = new LengthFile(lengthFile, next.header().logId());
+        openLength.writeLength(openLog.getLength());
         unflushedRecords.clear();
     }
 
     @Override
     public void close() throws IOException {
+        discardLog(preparedLog.getAndSet(null));
         if (openLog != null) {
             openLog.close();
         }
         if (openLength != null) {
             openLength.close();
+        }
+    }
+
+    private NextLog createLog(String fileName, LogPosition base, List<RaftEntry> entries) throws IOException {
+        Header header = new Header(members, base, ThreadLocalRandom.current().nextLong());
+        byte[] block = BLOCK_CODEC.encode(new Block(List.of(header, new Entries(base.index() + 1, entries))));
+        return new NextLog(header, entries, BlockFile.createFile(logFile.resolveSibling(fileName), block));
+    }
+
+    private static void discardLog(@Nullable NextLog log) throws IOException {
+        if (log != null) {
+            log.file().close();
+        }
+    }
+
+    /** Closing a replaced file frees its blocks, in time that follows its size. */
+    private static void closeInBackground(@Nullable BlockFile file) {
+        if (file != null) {
+            var _ = ForkJoinPool.commonPool().submit(() -> {
+                file.close();
+                return null;
+            });
         }
     }
 }

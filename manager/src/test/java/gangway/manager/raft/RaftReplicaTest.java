@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.raft.SimulatedGroup.Member;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +82,22 @@ final class RaftReplicaTest {
             }
         }
         assertThat(committedCount).isGreaterThan(50);
+    }
+
+    @Test
+    void restartedGroupReplaysItsLogInPortions() {
+        startGroup(3);
+        group.isIdle = true;
+        group.runFor(500);
+        group.members.forEach(Member::restart);
+
+        Set<Integer> appliedCounts = new HashSet<>();
+        for (int step = 0; step < 500; step++) {
+            group.runFor(SimulatedGroup.STEP_MILLIS);
+            appliedCounts.add(leader.appliedCount);
+        }
+
+        assertThat(appliedCounts).hasSizeGreaterThan(3).contains(group.getCommittedCount());
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,9 +87,34 @@ final class RaftFilesTest {
         assertState(DiskStatus.DAMAGED);
     }
 
+    @ParameterizedTest(name = "preparedTerm={0}")
+    @ValueSource(ints = {3, 4})
+    void completesAPreparedLogWhoseTailMayHaveBeenReplaced(int preparedTerm) throws IOException {
+        LogPosition base = new LogPosition(1, 1);
+        List<RaftEntry> entries = Stream.of(2, 4, 5)
+                .map(term -> new RaftEntry(term, createPayload(term)))
+                .toList();
+        files.writeSnapshot(new Snapshot(base, createPayload(8)));
+        files.prepareLog(
+                base,
+                List.of(
+                        entries.getFirst(),
+                        new RaftEntry(preparedTerm, entries.get(1).payload())));
+        assertState(DiskStatus.INTACT, 2, 3);
+
+        files.replaceLog(HARD_STATE, base, entries);
+
+        assertState(DiskStatus.INTACT, 2, 4, 5);
+        assertThat(readState().hardState()).isEqualTo(HARD_STATE);
+        corruptPayload("log", 5);
+        assertThat(readState().hardState().diskStatus()).isEqualTo(DiskStatus.DAMAGED);
+    }
+
     @Test
     void ignoresLengthOfReplacedLog() throws IOException {
+        byte[] oldLength = Files.readAllBytes(directory.resolve("log.length"));
         files.replaceLog(HARD_STATE, LogPosition.START, List.of(new RaftEntry(1, createPayload(1))));
+        Files.write(directory.resolve("log.length"), oldLength);
         assertState(DiskStatus.INTACT, 1);
     }
 
