@@ -3,6 +3,7 @@ package gangway.tests.manager;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogChunk;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.coordinator.ManagerStatus;
@@ -29,15 +30,19 @@ final class SyntheticCoordinator {
     /** As long as a typical month-end query, because a ticket stores its SQL. */
     private static final String SQL = "x".repeat(300);
 
+    record ChunkId(long version, int chunkIndex) {}
+
     record Query(CompletableFuture<Long> ticketId, CompletableFuture<Grant> grant) {}
 
     private final Map<Long, Query> queries = new HashMap<>();
     private final Map<Long, CompletableFuture<CoordinatorEffect.RequestCompleted>> requests = new HashMap<>();
     private final RpcEndpoint endpoint;
     private final List<String> managers;
+    private final Map<ChunkId, CatalogChunk> sharedChunks;
     private final CoordinatorController controller;
 
-    SyntheticCoordinator(RpcEndpoint endpoint, List<String> managers) {
+    SyntheticCoordinator(RpcEndpoint endpoint, List<String> managers, Map<ChunkId, CatalogChunk> sharedChunks) {
+        this.sharedChunks = sharedChunks;
         this.endpoint = endpoint;
         this.managers = managers;
         String address = endpoint.getLocalAddress().toString();
@@ -110,7 +115,21 @@ final class SyntheticCoordinator {
     }
 
     private synchronized void onMessage(NodeAddress sender, CoordinatorMessage message) {
-        performEffects(controller.onMessage(sender.toString(), message, getTimeMillis()));
+        performEffects(controller.onMessage(sender.toString(), shareChunk(message), getTimeMillis()));
+    }
+
+    /** Each coordinator decodes its own chunks, but all keep the same ones, since they have one heap and one collector. */
+    private CoordinatorMessage shareChunk(CoordinatorMessage message) {
+        return message instanceof CoordinatorMessage.CatalogReply reply
+                ? new CoordinatorMessage.CatalogReply(
+                        reply.bootId(),
+                        reply.coordinatorId(),
+                        reply.version(),
+                        reply.chunkIndex(),
+                        reply.isLast(),
+                        sharedChunks.computeIfAbsent(
+                                new ChunkId(reply.version(), reply.chunkIndex()), _ -> reply.chunk()))
+                : message;
     }
 
     private void performEffects(List<CoordinatorEffect> effects) {

@@ -4,6 +4,7 @@ import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.control.catalog.CatalogChunk;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -24,6 +27,7 @@ final class SyntheticNodes implements AutoCloseable {
 
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
     private final List<RpcEndpoint> endpoints = new ArrayList<>();
+    private final Map<SyntheticCoordinator.ChunkId, CatalogChunk> sharedChunks = new ConcurrentHashMap<>();
     private final List<String> managers;
     private final int workerCount;
 
@@ -59,7 +63,7 @@ final class SyntheticNodes implements AutoCloseable {
     }
 
     SyntheticCoordinator startCoordinator() throws IOException {
-        SyntheticCoordinator coordinator = new SyntheticCoordinator(bindEndpoint(), managers);
+        SyntheticCoordinator coordinator = new SyntheticCoordinator(bindEndpoint(), managers, sharedChunks);
         var _ = timer.scheduleAtFixedRate(coordinator::onTick, 0, Timeouts.TICK_INTERVAL_MILLIS, MILLISECONDS);
         return coordinator;
     }

@@ -31,14 +31,15 @@ public final class CatalogFunctions {
 
     private final CatalogView view;
     private final CatalogObjects objects;
-    private final Supplier<Map<Integer, RelationEntry>> relationsByOid;
+    private final Supplier<Map<Integer, RelationEntry>> relationsByHashedOid;
     private final Supplier<Map<Integer, String>> schemasByOid;
     private final Supplier<Map<Integer, String>> rolesByOid;
 
     public CatalogFunctions(CatalogView view) {
         this.view = view;
         objects = new CatalogObjects(view.createScanRequest());
-        relationsByOid = createIndex(objects::listRelations, RelationEntry::oid);
+        relationsByHashedOid =
+                createIndex(() -> objects.listRelations(oid -> Oids.unpackRelationId(oid) == null), RelationEntry::oid);
         schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
         rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);
     }
@@ -165,9 +166,13 @@ public final class CatalogFunctions {
 
     /** Finds the relation that the first argument identifies, by name or by identifier. */
     private Optional<RelationEntry> findRelation(FunctionArguments arguments) {
-        return Optional.ofNullable(relationsByOid
-                .get()
-                .get(arguments.isString(0) ? requireOid("regclass", arguments.getString(0)) : arguments.getInt(0)));
+        return findRelation(
+                arguments.isString(0) ? requireOid("regclass", arguments.getString(0)) : arguments.getInt(0));
+    }
+
+    private Optional<RelationEntry> findRelation(int oid) {
+        return Optional.ofNullable(objects.findPackedRelation(oid))
+                .or(() -> Optional.ofNullable(relationsByHashedOid.get().get(oid)));
     }
 
     private Optional<String> findSchema(FunctionArguments arguments) {
@@ -218,7 +223,7 @@ public final class CatalogFunctions {
     private Optional<String> findName(String identifierType, int oid) {
         return switch (identifierType) {
             case "regclass" ->
-                Optional.ofNullable(relationsByOid.get().get(oid))
+                findRelation(oid)
                         .map(entry -> (isVisible(entry) ? "" : Identifiers.quoteIfNeeded(entry.getSchema()) + ".")
                                 + Identifiers.quoteIfNeeded(entry.getName()));
             case "regtype" -> PostgresTypes.findType(oid).map(DataType::toString);

@@ -7,8 +7,11 @@ import gangway.columnar.ValueDomain;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.User;
+import gangway.control.catalog.View;
 import gangway.coordinator.local.ScanRequest;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.SettingValue;
@@ -20,6 +23,8 @@ import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.StoredTexts;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +34,11 @@ record CatalogObjects(ScanRequest request) {
     private static final ObjectAttributes BUILT_IN = new ObjectAttributes(User.ADMINISTRATOR_NAME, Map.of(), Map.of());
 
     /** A relation. Its name and columns are public; its size and query are shown only if {@code isReadable}. */
-    record RelationEntry(Relation relation, int oid, ObjectAttributes attributes, boolean isReadable) {
+    record RelationEntry(Relation relation, int oid, ObjectAttributes attributes, AccessControl access) {
+        boolean isReadable() {
+            return access.hasPrivilege(relation, Privilege.SELECT);
+        }
+
         String getSchema() {
             return relation.name().schema();
         }
@@ -51,7 +60,7 @@ record CatalogObjects(ScanRequest request) {
             String name = Setting.SEARCH_PATH.getSqlName();
             List<String> searchPath =
                     new SettingValue(name, requireNonNull(request.settings().apply(name))).parseIdentifiers();
-            return isReadable && relation instanceof ViewDefinition view
+            return isReadable() && relation instanceof ViewDefinition view
                     ? StoredTexts.formatCurrentQuery(
                             view, request::findRelation, Identifiers::quoteIfNeeded, searchPath)
                     : null;
@@ -78,21 +87,54 @@ record CatalogObjects(ScanRequest request) {
     }
 
     Stream<RelationEntry> listRelations() {
-        Catalog catalog = getCatalog();
-        Stream<RelationEntry> storedRelations = catalog.relationIds().entrySet().stream()
-                .map(entry -> {
-                    Relation relation = requireNonNull(catalog.findRelation(entry.getKey()));
-                    return new RelationEntry(
-                            relation,
-                            Oids.getRelationOid(entry.getValue()),
-                            catalog.getRelationAttributes(entry.getValue()),
-                            request.access().hasPrivilege(relation, Privilege.SELECT));
-                });
+        return listRelations(_ -> true);
+    }
+
+    /** Omits the relations whose identifiers the query does not accept in {@code oidColumnName}. */
+    Stream<RelationEntry> listRelations(String oidColumnName) {
+        if (request.domains().get(oidColumnName) instanceof ValueDomain.AnyOf(List<Object> members)) {
+            List<Integer> oids = members.stream()
+                    .map(member -> ((Long) member).intValue())
+                    .distinct()
+                    .toList();
+            if (oids.stream().allMatch(oid -> Oids.unpackRelationId(oid) != null)) {
+                return oids.stream().flatMap(oid -> Stream.ofNullable(findPackedRelation(oid)));
+            }
+        }
+        Predicate<@Nullable Object> filter = request.createFilter(oidColumnName);
+        return listRelations(oid -> filter.test((long) oid));
+    }
+
+    Stream<RelationEntry> listRelations(IntPredicate acceptsOid) {
         return Stream.concat(
-                storedRelations,
+                getCatalog().relationIds().values().stream()
+                        .filter(relationId -> acceptsOid.test(Oids.getRelationOid(relationId)))
+                        .map(this::createEntry),
                 request.virtualTables().getDefinitions().stream()
-                        .map(table ->
-                                new RelationEntry(table, Oids.getRelationOid(catalog, table.name()), BUILT_IN, true)));
+                        .map(table -> new RelationEntry(
+                                table, Oids.getVirtualTableOid(table.name()), BUILT_IN, request.access()))
+                        .filter(entry -> acceptsOid.test(entry.oid())));
+    }
+
+    /** Finds a relation without a search, unless its identifier is a hash. */
+    @Nullable
+    RelationEntry findPackedRelation(int oid) {
+        Long relationId = Oids.unpackRelationId(oid);
+        return relationId != null
+                        && (getCatalog().tables().containsKey(relationId)
+                                || getCatalog().views().containsKey(relationId))
+                ? createEntry(relationId)
+                : null;
+    }
+
+    private RelationEntry createEntry(long relationId) {
+        int oid = Oids.getRelationOid(relationId);
+        View view = getCatalog().views().get(relationId);
+        if (view != null) {
+            return new RelationEntry(view.definition(), oid, view.attributes(), request.access());
+        }
+        Table table = getCatalog().getTable(relationId);
+        return new RelationEntry(table.definition(), oid, table.attributes(), request.access());
     }
 
     Stream<String> listSchemas() {

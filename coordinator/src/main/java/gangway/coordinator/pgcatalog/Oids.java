@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import gangway.control.catalog.Catalog;
 import gangway.plan.catalog.QualifiedName;
+import org.jspecify.annotations.Nullable;
 
 /** Object identifiers. Each is derived from the object's id or name, so all coordinators agree without storing it. */
 public final class Oids {
@@ -53,6 +54,15 @@ public final class Oids {
         return prefixBits == 0 || prefixBits > MAX_PREFIX_BITS || counter >> counterBits != 0
                 ? hashKey("relation " + relationId, 1 << PAYLOAD_BITS)
                 : (int) (((long) prefixBits << PAYLOAD_BITS) | (prefix << counterBits) | counter);
+    }
+
+    /** Returns the relation id that {@code oid} packs, or null if it is a hash. */
+    static @Nullable Long unpackRelationId(int oid) {
+        int prefixBits = oid >>> PAYLOAD_BITS;
+        int counterBits = PAYLOAD_BITS - prefixBits;
+        long payload = oid & ((1L << PAYLOAD_BITS) - 1);
+        long relationId = ((payload >>> counterBits) << Integer.SIZE) | (payload & ((1L << counterBits) - 1));
+        return prefixBits > 0 && getRelationOid(relationId) == oid ? relationId : null;
     }
 
     /** Returns whether a relation of {@code catalog} has the identifier that the new {@code relationId} would get. */

@@ -3,6 +3,7 @@ package gangway.coordinator.pgcatalog;
 import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
 import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.control.catalog.ObjectAttributes;
@@ -49,7 +50,8 @@ final class RelationRows {
     }
 
     static Stream<CatalogRow> listClasses(CatalogObjects objects) {
-        return objects.listRelations()
+        Set<String> columnNames = objects.request().columnNames();
+        return objects.listRelations("oid")
                 .map(entry -> new CatalogRow()
                         .set("oid", entry.oid())
                         .set("relname", entry.getName())
@@ -66,15 +68,20 @@ final class RelationRows {
                         .set("relnatts", entry.relation().columns().size())
                         .set("relispopulated", true)
                         .set("relreplident", entry.isTable() ? "d" : "n")
-                        .set("relacl", formatAccessList(entry.attributes(), TABLE_PRIVILEGES))
+                        .set(
+                                "relacl",
+                                columnNames.contains("relacl")
+                                        ? formatAccessList(entry.attributes(), TABLE_PRIVILEGES)
+                                        : null)
                         .set(
                                 "reloptions",
-                                entry.relation() instanceof TableDefinition table ? formatOptions(table) : null));
+                                columnNames.contains("reloptions") && entry.relation() instanceof TableDefinition table
+                                        ? formatOptions(table)
+                                        : null));
     }
 
     static Stream<CatalogRow> listAttributes(CatalogObjects objects) {
-        return objects.listRelations()
-                .filter(entry -> objects.mayMatch("attrelid", (long) entry.oid()))
+        return objects.listRelations("attrelid")
                 .flatMap(RelationEntry::listColumns)
                 .map(column -> {
                     DataType type = column.definition().type();
@@ -96,7 +103,8 @@ final class RelationRows {
 
     /** {@code adbin} holds SQL text, which {@code pg_get_expr} returns unchanged. */
     static Stream<CatalogRow> listDefaults(CatalogObjects objects) {
-        return objects.listRelations()
+        return objects.listRelations("adrelid")
+                .filter(entry -> Iterables.any(entry.relation().columns(), column -> column.defaultSql() != null))
                 .flatMap(RelationEntry::listColumns)
                 .filter(column -> column.definition().defaultSql() != null)
                 .map(column -> new CatalogRow()
@@ -107,8 +115,7 @@ final class RelationRows {
     }
 
     static Stream<CatalogRow> listNotNullConstraints(CatalogObjects objects) {
-        return objects.listRelations()
-                .filter(entry -> objects.mayMatch("conrelid", (long) entry.oid()))
+        return objects.listRelations("conrelid")
                 .flatMap(RelationEntry::listColumns)
                 .filter(column -> !column.definition().isNullable())
                 .map(column -> new CatalogRow()
@@ -129,6 +136,9 @@ final class RelationRows {
     static Stream<CatalogRow> listDescriptions(CatalogObjects objects) {
         int relationClass = objects.getSystemTableOid("pg_class");
         int schemaClass = objects.getSystemTableOid("pg_namespace");
+        List<RelationEntry> commented = objects.listRelations("objoid")
+                .filter(entry -> !entry.attributes().comments().isEmpty())
+                .toList();
         return Streams.concat(
                 objects.listSchemas()
                         .flatMap(schema -> describeObject(
@@ -136,11 +146,10 @@ final class RelationRows {
                                 Oids.getSchemaOid(schema),
                                 0,
                                 findComment(objects.getSchemaAttributes(schema)))),
-                objects.listRelations()
+                commented.stream()
                         .flatMap(entry ->
                                 describeObject(relationClass, entry.oid(), 0, findComment(entry.attributes()))),
-                objects.listRelations()
-                        .filter(entry -> !entry.attributes().comments().isEmpty())
+                commented.stream()
                         .flatMap(RelationEntry::listColumns)
                         .flatMap(column -> describeObject(
                                 relationClass, column.owner().oid(), column.number(), column.findComment())));
