@@ -55,6 +55,8 @@ public final class SegmentStore implements AutoCloseable {
         this.mappingPermits = mappingPermits;
         this.directory = Files.createDirectories(directory);
         syncDirectory(directory.resolve(".."));
+        // A killed process may have renamed a file without a sync, and this one would report it as durable.
+        syncDirectory(directory);
         for (Path file : MoreFiles.listFiles(directory)) {
             String name = file.getFileName().toString();
             Matcher matcher = SEGMENT_FILE_NAME.matcher(name);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,7 +13,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SegmentLogTest {
     @TempDir
@@ -116,6 +121,47 @@ final class SegmentLogTest {
                         .sum())
                 .isLessThan(3L * kept.size() * length + 2 * SegmentLog.FILE_BYTES);
         assertContentsAfterRestart(kept);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3})
+    void keepsLiveSegmentsWhenACrashUndoesDeletions(long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Map<SegmentId, SmallSegment> liveSegments = new HashMap<>();
+        for (int step = 0; step < 300; step++) {
+            List<SmallSegment> segments = random.ints(0, 20)
+                    .distinct()
+                    .limit(4)
+                    .mapToObj(writeId -> createSegment(writeId, 100))
+                    .toList();
+            if (random.nextBoolean()) {
+                log.appendSegments(segments);
+                segments.forEach(segment -> liveSegments.put(segment.id(), segment));
+            } else {
+                segments.forEach(segment -> log.deleteSegment(segment.id()));
+                segments.forEach(segment -> liveSegments.remove(segment.id()));
+            }
+            if (random.nextInt(4) == 0) {
+                crashAfterReclaim(random);
+            }
+            assertReadable(List.copyOf(liveSegments.values()));
+        }
+    }
+
+    /** Neither the removal of a file nor a list of deletions is synced, so each may be undone. */
+    private void crashAfterReclaim(SplittableRandom random) throws IOException {
+        Map<Path, byte[]> earlierFiles = new HashMap<>();
+        for (Path file : MoreFiles.listFiles(directory)) {
+            earlierFiles.put(file, Files.readAllBytes(file));
+        }
+        log.reclaimSpace();
+        closeLog();
+        for (Path file : earlierFiles.keySet()) {
+            if ((Files.notExists(file) || !file.toString().endsWith(LogFormat.SUFFIX)) && random.nextInt(3) == 0) {
+                Files.write(file, earlierFiles.get(file));
+            }
+        }
+        openLog();
     }
 
     private void assertContentsAfterRestart(List<SmallSegment> expected) throws IOException {
