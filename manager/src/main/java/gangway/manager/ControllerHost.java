@@ -37,11 +37,11 @@ final class ControllerHost implements RaftHost {
     private long unreportedTerm;
 
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
-        Executor storageExecutor = createExecutor("storage-planner", 1);
-        manifestSender = new DeferredSender(endpoint, storageExecutor);
+        Executor backgroundExecutor = createExecutor("background", 1);
+        manifestSender = new DeferredSender(endpoint, backgroundExecutor);
         catalogSender = new DeferredSender(endpoint, createExecutor("catalog-sender", 2));
         controller =
-                new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, storageExecutor);
+                new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, backgroundExecutor);
         controller.setReplicatedStateIndex(0);
         applier = new LogApplier(controller);
         orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
@@ -70,7 +70,7 @@ final class ControllerHost implements RaftHost {
         LogEntry entry = applier.isAwaitingConversion()
                 ? new LogEntry(0, System.currentTimeMillis(), List.of())
                 : controller.pollEntry(clock.getAsLong(), System.currentTimeMillis());
-        return entry == null ? null : StateEncoding.encodeEntry(entry);
+        return entry == null ? null : applier.encodeProposal(entry);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gangway.manager;
 
+import gangway.control.protocol.LogEntry;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.state.ClusterSnapshot;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * entry like any other, so all managers convert the same state, and a crash before the next snapshot repeats the replay.
  */
 final class LogApplier {
+    private record Proposal(LogEntry entry, byte[] bytes) {}
+
     private final ManagerController controller;
+    private @Nullable Proposal latestProposal;
     private @Nullable ReleasedState releasedState;
     private boolean isSnapshotRequired;
 
@@ -33,10 +37,20 @@ final class LogApplier {
         return isSnapshotRequired;
     }
 
+    /** Encodes the leader's next entry, and keeps it so that it need not be decoded again. */
+    byte[] encodeProposal(LogEntry entry) {
+        latestProposal = new Proposal(entry, StateEncoding.encodeEntry(entry));
+        return latestProposal.bytes();
+    }
+
     List<OutboundMessage> applyEntry(byte[] entry, long nowMillis) {
         if (StateEncoding.hasCurrentFormat(entry)) {
             convertReleasedState();
-            return controller.applyEntry(StateEncoding.decodeEntry(entry), nowMillis);
+            Proposal proposal = latestProposal;
+            latestProposal = null;
+            return controller.applyEntry(
+                    proposal != null && proposal.bytes() == entry ? proposal.entry() : StateEncoding.decodeEntry(entry),
+                    nowMillis);
         }
         if (releasedState == null) {
             releasedState = new ReleasedState();

@@ -1,6 +1,7 @@
 package gangway.manager;
 
 import gangway.manager.raft.RaftPacket;
+import gangway.rpc.BulkMessage;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
 import java.util.Set;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class PeerNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
-    private record Envelope(int groupHash, RaftPacket packet) {}
+    private record Envelope(int groupHash, RaftPacket packet) implements BulkMessage {}
 
     private final RpcEndpoint endpoint;
     private final ManagerGroup group;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.node.NodeConfig;
 import gangway.rpc.codec.ByteReader;
@@ -207,7 +208,8 @@ public final class RpcEndpoint implements AutoCloseable {
 
     private static Frame encodeFrame(int kind, long requestId, Object message) {
         MessageType type = MessageType.of(message);
-        ByteWriter writer = new ByteWriter(Frame.HEADER_BYTES, message instanceof BulkMessage);
+        ByteWriter writer = new ByteWriter(
+                Frame.HEADER_BYTES, message instanceof BulkMessage || message instanceof CoordinatorMessage);
         writer.writeByte(kind);
         writer.writeUnsigned(requestId);
         writer.writeFixedInt(type.id());

@@ -32,6 +32,7 @@ public final class ManagerController {
     private static final int REPLICA_CHANGE_BYTES = 1024;
 
     private final String name;
+    private final Executor backgroundExecutor;
     private final HealthAggregator healthAggregator = new HealthAggregator();
     private final ManagerContext context;
     private final CoordinatorMonitor coordinatorMonitor;
@@ -57,6 +58,8 @@ public final class ManagerController {
         catalogServer = new CatalogServer(context);
 
         this.name = name;
+        this.backgroundExecutor = backgroundExecutor;
+        context.state.setBackgroundExecutor(backgroundExecutor);
     }
 
     /** Reports that this manager leads {@code term} and has applied every entry of earlier terms. Terms increase. */
@@ -175,6 +178,7 @@ public final class ManagerController {
 
     /** Like {@link #restoreSnapshot}, with a state machine that the host has built on another thread. */
     public void restoreState(ClusterStateMachine state) {
+        state.setBackgroundExecutor(backgroundExecutor);
         context.state = state;
     }
 

@@ -30,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,11 @@ public final class ClusterStateMachine {
         tickets = new TicketRegistry(context, scheduler, coordinators, snapshot);
         tickets.revalidatePlans(catalog.workers());
         admissionPass = new AdmissionPass(context, scheduler, tickets, snapshot.admissionPass());
+    }
+
+    /** Moves work on immutable values out of {@link #applyEntry}. */
+    public void setBackgroundExecutor(Executor executor) {
+        tickets.history.setCompressionExecutor(executor);
     }
 
     /** Applies a committed entry, and returns the coordinators that got events. */

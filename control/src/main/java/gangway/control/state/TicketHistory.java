@@ -3,6 +3,7 @@ package gangway.control.state;
 import static gangway.control.protocol.ReadRequest.ListFinishedTickets.PAGE_TICKET_COUNT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,36 +34,48 @@ public final class TicketHistory {
     static final int MAX_TEXT_BYTES = 32 << 20;
 
     private static final int BLOCK_TICKET_COUNT = 128;
+    private static final int TICKETS_PER_TEXT_LIMIT_CHECK = 32 * BLOCK_TICKET_COUNT;
 
     /** The replicated fields. {@code blocks} and then {@code tickets} are the last of {@code finishedCount}. */
     public record Snapshot(long finishedCount, List<Ticket> tickets, List<TicketBlock> blocks) {}
 
-    private final NavigableMap<Long, TicketBlock> blocksByPosition = new TreeMap<>();
+    private final NavigableMap<Long, Supplier<TicketBlock>> blocksByPosition = new TreeMap<>();
     private final List<Ticket> newestTickets = new ArrayList<>();
 
     private long finishedCount;
+    private Executor compressionExecutor = Runnable::run;
 
     TicketHistory(Snapshot snapshot) {
         finishedCount = snapshot.finishedCount()
                 - snapshot.tickets().size()
                 - (long) snapshot.blocks().size() * BLOCK_TICKET_COUNT;
         for (TicketBlock block : snapshot.blocks()) {
-            blocksByPosition.put(finishedCount, block);
+            blocksByPosition.put(finishedCount, () -> block);
             finishedCount += BLOCK_TICKET_COUNT;
         }
         snapshot.tickets().forEach(this::addTicket);
+    }
+
+    /** Lets {@code executor} compress blocks ahead of their first use. No result depends on when it does. */
+    void setCompressionExecutor(Executor executor) {
+        compressionExecutor = executor;
     }
 
     void addTicket(Ticket ticket) {
         finishedCount++;
         newestTickets.add(ticket);
         if (newestTickets.size() == BLOCK_TICKET_COUNT) {
-            blocksByPosition.put(getNewestPosition(), TicketBlock.encodeTickets(newestTickets));
+            if (finishedCount % TICKETS_PER_TEXT_LIMIT_CHECK < BLOCK_TICKET_COUNT) {
+                discardOldestTexts();
+            }
+            List<Ticket> tickets = List.copyOf(newestTickets);
+            Supplier<TicketBlock> block = Suppliers.memoize(() -> TicketBlock.encodeTickets(tickets));
+            compressionExecutor.execute(block::get);
+            blocksByPosition.put(getNewestPosition(), block);
             newestTickets.clear();
             blocksByPosition
                     .headMap(getFirstPosition() - BLOCK_TICKET_COUNT, true)
                     .clear();
-            discardOldestTexts();
         }
     }
 
@@ -71,10 +86,11 @@ public final class TicketHistory {
                 return ticket;
             }
         }
-        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
-            int index = Longs.indexOf(entry.getValue().ticketIds(), ticketId);
+        for (Map.Entry<Long, Supplier<TicketBlock>> entry :
+                blocksByPosition.reversed().entrySet()) {
+            int index = Longs.indexOf(entry.getValue().get().ticketIds(), ticketId);
             if (index >= 0 && entry.getKey() + index >= getFirstPosition()) {
-                return entry.getValue().decodeTickets(true).get(index);
+                return entry.getValue().get().decodeTickets(true).get(index);
             }
         }
         return null;
@@ -84,11 +100,13 @@ public final class TicketHistory {
     void replaceTicket(Ticket replacement) {
         UnaryOperator<Ticket> replacer = ticket -> ticket.ticketId() == replacement.ticketId() ? replacement : ticket;
         newestTickets.replaceAll(replacer);
-        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
-            if (Longs.contains(entry.getValue().ticketIds(), replacement.ticketId())) {
-                entry.setValue(TicketBlock.encodeTickets(entry.getValue().decodeTickets(true).stream()
-                        .map(replacer)
-                        .toList()));
+        for (Map.Entry<Long, Supplier<TicketBlock>> entry :
+                blocksByPosition.reversed().entrySet()) {
+            if (Longs.contains(entry.getValue().get().ticketIds(), replacement.ticketId())) {
+                entry.setValue(Suppliers.ofInstance(
+                        TicketBlock.encodeTickets(entry.getValue().get().decodeTickets(true).stream()
+                                .map(replacer)
+                                .toList())));
                 return;
             }
         }
@@ -107,6 +125,7 @@ public final class TicketHistory {
                 : getNewestPosition();
         return new ReadResult.EncodedTickets(
                 blocksByPosition.subMap(basePosition, endPosition).values().stream()
+                        .map(Supplier::get)
                         .map(block -> includesTexts ? block : block.withoutTexts())
                         .toList(),
                 List.copyOf(newestTickets),
@@ -120,8 +139,9 @@ public final class TicketHistory {
         return Streams.stream(Iterables.concat(
                 newestTickets.reversed(),
                 FluentIterable.from(blocksByPosition.reversed().entrySet())
-                        .filter(entry -> entry.getValue().mayContain(team, state))
+                        .filter(entry -> entry.getValue().get().mayContain(team, state))
                         .transformAndConcat(entry -> entry.getValue()
+                                .get()
                                 .decodeTickets(true)
                                 .subList(
                                         Math.clamp(getFirstPosition() - entry.getKey(), 0, BLOCK_TICKET_COUNT),
@@ -130,7 +150,11 @@ public final class TicketHistory {
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(finishedCount, List.copyOf(newestTickets), List.copyOf(blocksByPosition.values()));
+        discardOldestTexts();
+        return new Snapshot(
+                finishedCount,
+                List.copyOf(newestTickets),
+                blocksByPosition.values().stream().map(Supplier::get).toList());
     }
 
     /** Returns the position of the oldest retained ticket, which may be inside the oldest block. */
@@ -145,10 +169,11 @@ public final class TicketHistory {
 
     private void discardOldestTexts() {
         long textBytes = 0;
-        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
-            textBytes += entry.getValue().texts().length;
+        for (Map.Entry<Long, Supplier<TicketBlock>> entry :
+                blocksByPosition.reversed().entrySet()) {
+            textBytes += entry.getValue().get().texts().length;
             if (textBytes > MAX_TEXT_BYTES) {
-                entry.setValue(entry.getValue().withoutTexts());
+                entry.setValue(Suppliers.ofInstance(entry.getValue().get().withoutTexts()));
             }
         }
     }

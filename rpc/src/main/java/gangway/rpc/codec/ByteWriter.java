@@ -85,17 +85,17 @@ public final class ByteWriter {
 
     void writeBytes(byte[] source) {
         writeLength(source.length);
-        if (sharesArrays && source.length >= MIN_SHARED_BYTES) {
-            finishedParts.add(ByteBuffer.wrap(bytes, partOffset, length - partOffset));
-            finishedParts.add(ByteBuffer.wrap(source));
-            partOffset = length;
-        } else {
-            appendBytes(source);
-        }
+        appendBytes(source);
     }
 
     /** Writes {@code source} without its length. */
     void appendBytes(byte[] source) {
+        if (sharesArrays && source.length >= MIN_SHARED_BYTES) {
+            finishedParts.add(ByteBuffer.wrap(bytes, partOffset, length - partOffset));
+            finishedParts.add(ByteBuffer.wrap(source));
+            partOffset = length;
+            return;
+        }
         ensureCapacity(source.length);
         System.arraycopy(source, 0, bytes, length, source.length);
         length += source.length;
