@@ -20,8 +20,7 @@ final class LockMonitor {
             long longestMillis = TimeUnit.NANOSECONDS.toMillis(longestHoldNanos);
             if (longestMillis >= MIN_LOGGED_MILLIS) {
                 LOG.info(
-                        "The longest recent step held the lock for {} ms, including disk syncs and garbage collection",
-                        longestMillis);
+                        "The longest recent step held the lock for {} ms, including garbage collection", longestMillis);
             }
             intervalStartNanos = endNanos;
             longestHoldNanos = 0;

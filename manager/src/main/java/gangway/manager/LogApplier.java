@@ -1,8 +1,8 @@
 package gangway.manager;
 
-import gangway.control.protocol.LogEntry;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
+import gangway.control.protocol.LogEntry;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.migration.ReleasedState;

@@ -3,6 +3,9 @@ package gangway.manager;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.protocol.ManagerMessage;
+import gangway.manager.raft.DiskWrite;
+import gangway.manager.raft.PeerMessage;
+import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.node.NodeConfig;
 import gangway.rpc.RpcEndpoint;
@@ -11,6 +14,9 @@ import gangway.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +41,7 @@ public final class ManagerNode implements AutoCloseable {
     private final PeerNetwork peers;
     private @Nullable ManagerReplica openReplica;
     private @Nullable Status loggedStatus;
-    private boolean isProposalScheduled;
+    private boolean isStepScheduled;
     private volatile boolean isClosed;
 
     private ManagerNode(NodeConfig config) throws IOException {
@@ -43,8 +49,7 @@ public final class ManagerNode implements AutoCloseable {
         group = ManagerGroup.fromConfig(config);
         endpoint = RpcEndpoint.bind(config);
         peers = new PeerNetwork(endpoint, group);
-        peers.onPacket(
-                (packet, sender) -> handleEvent(replica -> replica.raft().onPacket(sender, packet, getTimeMillis())));
+        peers.onPacket(this::handlePacket);
         peers.onConnectionLost(member -> handleEvent(replica -> replica.raft().onConnectionLost(member)));
         endpoint.onMessage(ManagerMessage.class, this::handleMessage);
         endpoint.onConnectionLost(
@@ -74,25 +79,68 @@ public final class ManagerNode implements AutoCloseable {
         }
     }
 
-    /**
-     * Proposes only after all messages that have been read. A lone manager commits synchronously, so it would otherwise
-     * sync its log once per message, and renewals would wait behind all of those syncs.
-     */
     private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
-        if (!isProposalScheduled) {
-            isProposalScheduled = true;
-            Transport.runAfterReads(this::runScheduledProposal);
+        scheduleStep();
+    }
+
+    /** A follower has no other urgent work, so it writes on this thread and saves a wake-up. */
+    private void handlePacket(RaftPacket packet, int sender) {
+        List<Runnable> followerWrites = new ArrayList<>();
+        handleEvent(replica -> {
+            replica.raft().onPacket(sender, packet, getTimeMillis());
+            if (packet.message() instanceof PeerMessage.Append) {
+                startWrite(replica, followerWrites::add);
+            }
+        });
+        followerWrites.forEach(Runnable::run);
+        scheduleStep();
+    }
+
+    /** Runs a step after all messages that have been read, so that they share one entry, and after queued replies. */
+    private synchronized void scheduleStep() {
+        if (!isStepScheduled) {
+            isStepScheduled = true;
+            Transport.runAfterReads(this::runScheduledStep);
         }
     }
 
-    private synchronized void runScheduledProposal() {
-        isProposalScheduled = false;
-        applyToReplica(ManagerReplica::proposeCommands);
+    private synchronized void runScheduledStep() {
+        isStepScheduled = false;
+        handleEvent(replica -> replica.raft().applyNextEntries());
     }
 
     private void handleEvent(Consumer<ManagerReplica> event) {
-        applyToReplica(event.andThen(ManagerReplica::proposeCommands));
+        applyToReplica(replica -> {
+            event.accept(replica);
+            replica.proposeCommands();
+            startWrite(replica, replica.logWriter()::runInBackground);
+        });
+    }
+
+    private void startWrite(ManagerReplica replica, Executor executor) {
+        DiskWrite write = replica.raft().pollWrite(getTimeMillis());
+        if (write != null) {
+            executor.execute(() -> {
+                try {
+                    replica.logWriter().performWrite(write);
+                    finishWrite(replica, null);
+                } catch (IOException exception) {
+                    finishWrite(replica, exception);
+                }
+            });
+        }
+    }
+
+    private synchronized void finishWrite(ManagerReplica replica, @Nullable IOException failure) {
+        if (!replica.equals(openReplica)) {
+            return;
+        }
+        if (failure == null) {
+            handleEvent(_ -> replica.raft().onWriteFinished());
+        } else {
+            handleFailure(failure);
+        }
     }
 
     private synchronized void applyToReplica(Consumer<ManagerReplica> event) {
@@ -105,15 +153,18 @@ public final class ManagerNode implements AutoCloseable {
             event.accept(replica);
             lockMonitor.recordHold(stepStartNanos, System.nanoTime());
         } catch (RuntimeException exception) {
-            closeReplica();
-            if (Throwables.getRootCause(exception) instanceof IOException cause) {
-                LOG.error(
-                        "Leaving the manager group until {} is writable: {}", config.dataDirectory(), cause.toString());
-            } else {
-                // The state machine is deterministic, so reloading it would fail in the same way.
-                Thread thread = Thread.currentThread();
-                thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
-            }
+            handleFailure(exception);
+        }
+    }
+
+    private void handleFailure(Exception exception) {
+        closeReplica();
+        if (Throwables.getRootCause(exception) instanceof IOException cause) {
+            LOG.error("Leaving the manager group until {} is writable: {}", config.dataDirectory(), cause.toString());
+        } else {
+            // The state machine is deterministic, so reloading it would fail in the same way.
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
         }
     }
 

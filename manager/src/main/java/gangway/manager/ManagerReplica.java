@@ -13,7 +13,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** All state that a manager derives from its data directory. After a storage failure it is discarded as a whole. */
-record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles files, ExecutorService snapshotExecutor)
+record ManagerReplica(
+        RaftReplica raft,
+        ControllerHost controller,
+        RaftFiles files,
+        ExecutorService snapshotExecutor,
+        LogWriter logWriter)
         implements Closeable {
     static final int SNAPSHOT_INTERVAL = 1 << 15;
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
@@ -35,7 +40,7 @@ record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles fil
                 Thread.ofPlatform().name("snapshot").daemon().factory());
         RaftReplica raft =
                 new RaftReplica(config, contents.state(), files, executor, controller, new Random(), nowMillis);
-        return new ManagerReplica(raft, controller, files, executor);
+        return new ManagerReplica(raft, controller, files, executor, new LogWriter());
     }
 
     /** One entry is in flight at a time, and the next holds all commands that arrive meanwhile. */
@@ -51,6 +56,7 @@ record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles fil
 
     @Override
     public void close() throws IOException {
+        logWriter.close();
         snapshotExecutor.close();
         files.close();
     }

@@ -93,8 +93,8 @@ final class NodeCommandLine {
     private void addRoleOptions() {
         switch (node.role()) {
             // C2 takes its CPU time from the workers here, and pays off only after about 100,000 queries. See
-            // journal/control-path-cost.md.
-            case MANAGER -> addWords("-XX:TieredStopAtLevel=1");
+            // journal/control-path-cost.md. The same holds for a concurrent collector.
+            case MANAGER -> addWords("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:MaxGCPauseMillis=20");
             case COORDINATOR -> {
                 // One team gets at most three quarters of the carriers.
                 int carrierCount = Math.max(3, resources.coreCount() / CORES_PER_CARRIER);

@@ -46,8 +46,7 @@ final class ManagerProcesses implements AutoCloseable {
         ProcessBuilder builder = GangwayCommand.prepareGangway(
                 "manager", "--data-directory", getDataDirectory(index), "--port", ports.getBasePort() + index);
         builder.environment().put("GANGWAY_MANAGERS", String.join(",", listAddresses()));
-        builder.environment()
-                .putIfAbsent("GANGWAY_JAVA_OPTIONS", "-Xmx1g -XX:+UseParallelGC -XX:ActiveProcessorCount=4");
+        builder.environment().putIfAbsent("GANGWAY_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=4");
         builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile(index).toFile()));
         processes.put(index, builder.start());

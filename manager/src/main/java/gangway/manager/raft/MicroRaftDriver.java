@@ -16,6 +16,7 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +31,8 @@ final class MicroRaftDriver {
 
     private record ReceivedRejection(int sender, Rejection rejection) {}
 
+    private record ReceivedAcknowledgment(int sender, Acknowledgment acknowledgment) {}
+
     private final int self;
     private final int snapshotInterval;
     private final int maxAppliedBytes;
@@ -42,6 +45,9 @@ final class MicroRaftDriver {
 
     /** For each follower, the highest index that it has acknowledged, with the term in which it did. */
     private final LogPosition[] acknowledgedPositions;
+
+    /** MicroRaft counts this member's unwritten entries as durable, so these could make it commit too early. */
+    private final List<ReceivedAcknowledgment> withheldAcknowledgments = new ArrayList<>();
 
     private @Nullable ReceivedRejection currentRejection;
     private @Nullable SnapshotReceiver snapshotReceiver;
@@ -105,7 +111,7 @@ final class MicroRaftDriver {
     }
 
     ReplicationProgress getReplicationProgress() {
-        long replicatedIndex = isLeadershipReported ? appliedIndex : 0;
+        long replicatedIndex = isLeadershipReported ? Math.min(appliedIndex, log.getDurableIndex()) : 0;
         for (int member = 0; member < acknowledgedPositions.length; member++) {
             LogPosition position = acknowledgedPositions[member];
             if (member != self) {
@@ -209,9 +215,31 @@ final class MicroRaftDriver {
         if (position.isAtLeast(acknowledgedPositions[follower])) {
             acknowledgedPositions[follower] = position;
         }
-        isHandlingAcknowledgment = true;
-        deliverMessage(follower, acknowledgment);
-        isHandlingAcknowledgment = false;
+        withheldAcknowledgments.add(new ReceivedAcknowledgment(follower, acknowledgment));
+        deliverAcknowledgments();
+    }
+
+    /** Passes on the acknowledgments of entries that this member's disk has, or a majority without it. */
+    void deliverAcknowledgments() {
+        for (ReceivedAcknowledgment received : List.copyOf(withheldAcknowledgments)) {
+            Acknowledgment acknowledgment = received.acknowledgment();
+            if (acknowledgment.matchIndex() <= log.getDurableIndex() || hasMajorityOfFollowers(acknowledgment)) {
+                withheldAcknowledgments.remove(received);
+                isHandlingAcknowledgment = true;
+                deliverMessage(received.sender(), acknowledgment);
+                isHandlingAcknowledgment = false;
+            } else if (acknowledgment.term() != getTerm()) {
+                withheldAcknowledgments.remove(received);
+            }
+        }
+    }
+
+    private boolean hasMajorityOfFollowers(Acknowledgment acknowledgment) {
+        return Arrays.stream(acknowledgedPositions)
+                        .filter(position -> position.term() == acknowledgment.term()
+                                && position.index() >= acknowledgment.matchIndex())
+                        .count()
+                > acknowledgedPositions.length / 2;
     }
 
     private void handleRejection(int follower, Rejection rejection) {
@@ -245,6 +273,12 @@ final class MicroRaftDriver {
             }
             scheduler.setFailedElectionCount(getTerm() - lastTermWithLeader);
         }
+        if (getLeader() == self) {
+            applyNextEntries();
+        }
+    }
+
+    void applyNextEntries() {
         applyEntries(maxAppliedBytes);
     }
 

@@ -18,31 +18,66 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's store. It keeps the entries since the last durable snapshot, so a snapshot can be written in the
- * background although MicroRaft considers it stored at once.
+ * background although MicroRaft considers it stored at once. Likewise a flush only queues its writes, so the caller
+ * must hold back whatever depends on them.
  */
 final class RaftLog implements RaftStore {
     /** An entry's size in memory, apart from its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 100;
 
     private final RaftStorage storage;
+    private final WriteQueue writes;
+    private final boolean isSynchronous;
     private final Executor snapshotExecutor;
     private final List<RaftEntry> entries;
     private HardState hardState;
     private Snapshot snapshot;
     private long appendedBytes;
+    private long durableIndex;
     private @Nullable CompletableFuture<Snapshot> pendingSnapshot;
     /** The background write of the log that follows {@link #pendingSnapshot}. */
     private @Nullable CompletableFuture<?> pendingLog;
 
     private int lastChunkTerm;
 
-    RaftLog(StoredState state, RaftStorage storage, Executor snapshotExecutor) {
+    /** With {@code isSynchronous}, a flush performs the writes itself. */
+    RaftLog(StoredState state, RaftStorage storage, Executor snapshotExecutor, boolean isSynchronous) {
+        this.isSynchronous = isSynchronous;
+        writes = new WriteQueue(storage);
         this.storage = storage;
         this.snapshotExecutor = snapshotExecutor;
         hardState = state.hardState();
         snapshot = state.snapshot();
         entries = new ArrayList<>(state.entries());
         replaceStoredLog();
+        try {
+            performWrites();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void runWhenDurable(Runnable listener) {
+        writes.runWhenDurable(listener);
+    }
+
+    @Nullable
+    DiskWrite startWrite() {
+        DiskWrite write = writes.startBatch();
+        if (write != null) {
+            long lastIndex = getLastPosition().index();
+            writes.runWhenDurable(() -> durableIndex = lastIndex);
+        }
+        return write;
+    }
+
+    void finishWrite() {
+        writes.finishBatch();
+    }
+
+    /** Returns the last index of the log on disk. On a leader, that log is a prefix of this one. */
+    long getDurableIndex() {
+        return durableIndex;
     }
 
     HardState getHardState() {
@@ -51,7 +86,7 @@ final class RaftLog implements RaftStore {
 
     void setHardState(HardState newState) {
         hardState = newState;
-        storage.writeHardState(newState);
+        writes.addWrite(() -> storage.writeHardState(newState));
     }
 
     StoredState getState() {
@@ -140,11 +175,17 @@ final class RaftLog implements RaftStore {
     }
 
     private void replaceStoredLog() {
-        try {
-            storage.replaceLog(hardState, snapshot.position(), entries);
-            appendedBytes = countBytes(entries);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        StoredState state = new StoredState(hardState, snapshot, List.copyOf(entries));
+        writes.addWrite(
+                () -> storage.replaceLog(state.hardState(), state.snapshot().position(), state.entries()));
+        appendedBytes = countBytes(entries);
+    }
+
+    private void performWrites() throws IOException {
+        DiskWrite write = startWrite();
+        if (write != null) {
+            write.performWrite();
+            finishWrite();
         }
     }
 
@@ -167,7 +208,8 @@ final class RaftLog implements RaftStore {
     @Override
     public void persistLogEntries(List<LogEntry> logEntries) {
         List<RaftEntry> newEntries = MicroRaftModel.toEntries(logEntries, Long.MAX_VALUE);
-        storage.writeEntries(logEntries.getFirst().getIndex(), newEntries);
+        long firstIndex = logEntries.getFirst().getIndex();
+        writes.addWrite(() -> storage.writeEntries(firstIndex, newEntries));
         entries.addAll(newEntries);
         appendedBytes += countBytes(newEntries);
     }
@@ -175,12 +217,14 @@ final class RaftLog implements RaftStore {
     @Override
     public void truncateLogEntriesFrom(long firstIndex) {
         entries.subList(countEntriesUpTo(firstIndex - 1), entries.size()).clear();
-        storage.writeEntries(firstIndex, List.of());
+        writes.addWrite(() -> storage.writeEntries(firstIndex, List.of()));
     }
 
     @Override
     public void flush() throws IOException {
-        storage.flush();
+        if (isSynchronous) {
+            performWrites();
+        }
     }
 
     @Override

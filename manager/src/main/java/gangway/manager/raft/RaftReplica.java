@@ -2,9 +2,11 @@ package gangway.manager.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
 import gangway.manager.raft.PeerMessage.Probe;
 import gangway.manager.raft.PeerMessage.ProbeReply;
+import gangway.manager.raft.PeerMessage.SnapshotTransfer;
 import gangway.manager.raft.PeerMessage.Vote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,12 @@ public final class RaftReplica {
 
     /** Fencing forces an election, so a restarted member first waits this long for all members to reply. */
     private static final long FENCING_DELAY_MILLIS = 1000;
+
+    /** During a longer write the timers stop, because the others' disks may be as slow and their replies as late. */
+    private static final long SLOW_WRITE_MILLIS = 200;
+
+    /** During a longer write the log takes no further entries, so that another member takes over from a leader. */
+    private static final long STALLED_WRITE_MILLIS = 2_000;
 
     /** What a member is doing. */
     public enum Status {
@@ -56,6 +64,9 @@ public final class RaftReplica {
     private @Nullable SnapshotContents storedSnapshot;
 
     private long nextProbeMillis;
+    private long writeStartMillis = Long.MAX_VALUE;
+    private boolean isDiskStalled;
+    private boolean isRejoinDurable;
 
     public RaftReplica(
             ReplicaConfig config,
@@ -68,7 +79,8 @@ public final class RaftReplica {
         this.config = config;
         this.host = host;
         this.random = random;
-        log = new RaftLog(state, storage, snapshotExecutor);
+        // A lone member commits as soon as its flush returns.
+        log = new RaftLog(state, storage, snapshotExecutor, /* isSynchronous= */ config.memberCount() == 1);
         identity = new ClusterIdentity(config.memberCount(), log, host);
         rejoin = new Rejoin(config.memberCount(), random.nextLong());
         storedSnapshot = state.snapshot().position().index() == 0
@@ -85,7 +97,7 @@ public final class RaftReplica {
             }
             return rejoin.hasAllReplies() ? Status.QUORUM_LOST : Status.AWAITING_MEMBERS;
         }
-        if (hasUnappliedEntries()) {
+        if (!isRejoinDurable || hasUnappliedEntries()) {
             return Status.CATCHING_UP;
         }
         if (driver == null || driver.getLeader() == HardState.NO_MEMBER) {
@@ -98,14 +110,13 @@ public final class RaftReplica {
         return driver == null ? new ReplicationProgress(0, 0) : driver.getReplicationProgress();
     }
 
-    /** Returns whether committed entries await further calls of {@link #onTick}, as after a restart. */
     public boolean hasUnappliedEntries() {
         return driver != null && driver.hasUnappliedEntries();
     }
 
     /** Returns whether this member leads and has no uncommitted entry. */
     public boolean isReadyToPropose() {
-        return driver != null && driver.isReadyToPropose();
+        return driver != null && !isDiskStalled && driver.isReadyToPropose();
     }
 
     /** Appends a non-empty payload to the log. Requires {@link #isReadyToPropose}. */
@@ -113,8 +124,37 @@ public final class RaftReplica {
         requireNonNull(driver).proposePayload(payload);
     }
 
+    /** Returns the next write, if any is due. The host performs it, and then calls {@link #onWriteFinished}. */
+    public @Nullable DiskWrite pollWrite(long nowMillis) {
+        flushLog();
+        DiskWrite write = log.startWrite();
+        writeStartMillis = write == null ? writeStartMillis : nowMillis;
+        return write;
+    }
+
+    public void onWriteFinished() {
+        writeStartMillis = Long.MAX_VALUE;
+        isDiskStalled = false;
+        log.finishWrite();
+        if (driver != null) {
+            driver.deliverAcknowledgments();
+        }
+    }
+
+    /** Applies a bounded portion of the committed entries. A follower does so only here and at a tick, after its reply. */
+    public void applyNextEntries() {
+        if (driver != null) {
+            driver.applyNextEntries();
+        }
+    }
+
     /** Advances the timers. Call it at least every 50 ms. */
     public void onTick(long nowMillis) {
+        isDiskStalled = writeStartMillis <= nowMillis - STALLED_WRITE_MILLIS;
+        applyNextEntries();
+        if (writeStartMillis <= nowMillis - SLOW_WRITE_MILLIS) {
+            return;
+        }
         if (rejoin != null && nowMillis >= nextProbeMillis) {
             sendProbes(rejoin, nowMillis);
             advanceRejoin(nowMillis);
@@ -149,7 +189,6 @@ public final class RaftReplica {
             advanceRejoin(nowMillis);
         }
         if (packet.message() instanceof Probe probe) {
-            flushLog();
             sendMessage(
                     new ProbeReply(
                             getTerm(),
@@ -185,6 +224,7 @@ public final class RaftReplica {
         return switch (message) {
             case Candidacy candidacy -> candidacy.lastPosition().isAtLeast(minimumPosition);
             case Vote vote -> rejoin == null && (!vote.isPreVote() || vote.term() == getTerm() + 1);
+            case Append _ -> !isDiskStalled;
             default -> true;
         };
     }
@@ -214,13 +254,12 @@ public final class RaftReplica {
             requiredPosition = LogPosition.START;
             if (log.getHardState().diskStatus().isIncomplete()) {
                 log.setHardState(log.getHardState().withDiskStatus(DiskStatus.INTACT));
-                flushLog();
             }
+            log.runWhenDurable(() -> isRejoinDurable = true);
         }
         if (driver == null) {
             // This member may have voted in the current term, so it gives no other member its vote.
             log.setHardState(log.getHardState().withVote(getTerm(), config.self()));
-            flushLog();
             driver = new MicroRaftDriver(config, log, storedSnapshot, host, this::sendMessage, random, nowMillis);
             storedSnapshot = null;
         }
@@ -234,10 +273,15 @@ public final class RaftReplica {
         }
     }
 
+    /** A leader's messages promise nothing about its disk. All others wait for the writes before them. */
     private void sendMessage(PeerMessage message, int member) {
-        host.sendPacket(
-                member,
-                new RaftPacket(identity.getClusterId(), log.getHardState().generation(), message));
+        RaftPacket packet =
+                new RaftPacket(identity.getClusterId(), log.getHardState().generation(), message);
+        if (message instanceof Append || message instanceof SnapshotTransfer) {
+            host.sendPacket(member, packet);
+        } else {
+            log.runWhenDurable(() -> host.sendPacket(member, packet));
+        }
     }
 
     private void flushLog() {

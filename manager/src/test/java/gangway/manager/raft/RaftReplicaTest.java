@@ -101,6 +101,49 @@ final class RaftReplicaTest {
     }
 
     @Test
+    void commitsOnTheFollowersDisksWhileTheLeadersIsSlow() {
+        startGroup(3);
+        int expectedCount = group.runFor(1000);
+        leader.minWriteMillis = 1500;
+
+        assertThat(group.runFor(1000)).isGreaterThan(expectedCount / 2);
+    }
+
+    @ParameterizedTest(name = "isLeaderSlow={0}")
+    @ValueSource(booleans = {true, false})
+    void commitsNothingThatOnlyOneDiskHas(boolean isLeaderSlow) {
+        startGroup(3);
+        followers.getFirst().crash();
+        (isLeaderSlow ? leader : followers.getLast()).minWriteMillis = 60_000;
+        group.runFor(100);
+
+        assertThat(group.runFor(10_000)).isZero();
+    }
+
+    @Test
+    void replacesALeaderWhoseDiskHangs() {
+        startGroup(3);
+        leader.minWriteMillis = 60_000;
+        group.runFor(5000);
+
+        assertThat(group.runFor(1000)).isPositive();
+        assertThat(group.listMembers(Status.LEADING)).containsAnyElementsOf(followers);
+    }
+
+    @ParameterizedTest(name = "writeMillis={0}")
+    @ValueSource(ints = {500, 1500})
+    void electsAndCommitsWhenAllDisksAreSlow(int writeMillis) {
+        startGroup(3);
+        group.members.forEach(member -> member.minWriteMillis = writeMillis);
+        leader.restart();
+        group.runFor(40L * writeMillis);
+        int expectedElectionCount = group.getElectionCount();
+
+        assertThat(group.runFor(20L * writeMillis)).isGreaterThan(10);
+        assertThat(group.getElectionCount()).isEqualTo(expectedElectionCount);
+    }
+
+    @Test
     void followerRestartCausesNoElection() {
         startGroup(3);
         int expectedElectionCount = group.getElectionCount();

@@ -1,6 +1,7 @@
 package gangway.manager.raft;
 
 import static com.google.common.base.Verify.verify;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
@@ -38,6 +39,9 @@ final class SimulatedGroup {
         boolean hasForeignLog;
         int appliedCount;
         int restoreCount;
+        DiskWrite runningWrite;
+        long writeEndMillis;
+        long minWriteMillis;
 
         Member(int index) {
             this.index = index;
@@ -49,6 +53,22 @@ final class SimulatedGroup {
 
         void receivePacket(int sender, RaftPacket packet) {
             replica.onPacket(sender, packet, nowMillis);
+            advanceWrites();
+        }
+
+        /** A write is as likely to be slow as a message is. A crash loses it. */
+        void advanceWrites() {
+            if (runningWrite == null) {
+                runningWrite = replica.pollWrite(nowMillis);
+                writeEndMillis = nowMillis
+                        + minWriteMillis
+                        + (random.nextDouble() < messageFaultProbability ? random.nextInt(400) : 0);
+            }
+            if (runningWrite != null && writeEndMillis <= nowMillis) {
+                assertDoesNotThrow(runningWrite::performWrite);
+                runningWrite = null;
+                replica.onWriteFinished();
+            }
         }
 
         void restart() {
@@ -58,6 +78,7 @@ final class SimulatedGroup {
         void restartFrom(StoredState state) {
             disk = new SimulatedDisk(state);
             appliedCount = 0;
+            runningWrite = null;
             isPaused = false;
             ReplicaConfig config = new ReplicaConfig(
                     isLinkCut.length, index, MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, random.nextInt(30_000));
@@ -206,6 +227,7 @@ final class SimulatedGroup {
         if (!isIdle && member.replica.isReadyToPropose()) {
             member.replica.proposePayload(Arrays.copyOf(Ints.toByteArray(++lastProposedValue), payloadBytes));
         }
+        member.advanceWrites();
     }
 
     void reportConnectionLoss(Member observer, Member peer) {
