@@ -122,4 +122,15 @@ record RuntimeFilter(int column, KeySource keys, @Nullable SortBound bound) {
         }
         return source;
     }
+
+    static BatchSource openScan(PlanNode.VirtualScan scan, List<RuntimeFilter> filters, TaskContext context) {
+        BatchSource source = context.openSource(scan);
+        for (RuntimeFilter filter : filters) {
+            BuildKeySummary keys = filter.keys.findSummary();
+            if (keys != null && keys.domain() != null) {
+                source.addDomain(filter.column, keys.domain());
+            }
+        }
+        return source;
+    }
 }

@@ -140,7 +140,11 @@ final class StepPlanner {
                                 : RuntimeFilter.openScan(scan, filters, context),
                         consumer);
             }
-            case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
+            case PlanNode.VirtualScan scan -> {
+                filters.forEach(filter -> filter.keys().requestSummary());
+                addSource(() -> RuntimeFilter.openScan(scan, filters, context), consumer);
+            }
+            case PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
                 addSource(() -> context.openSource(node), consumer);
             case PlanNode.ValuesList values -> addValues(values, consumer);
             case PlanNode.Filter filter ->

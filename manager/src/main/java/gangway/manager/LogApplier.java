@@ -6,6 +6,7 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.migration.ReleasedState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,9 @@ final class LogApplier {
             Proposal proposal = latestProposal;
             latestProposal = null;
             return controller.applyEntry(
-                    proposal != null && proposal.bytes() == entry ? proposal.entry() : StateEncoding.decodeEntry(entry),
+                    proposal != null && Arrays.equals(proposal.bytes(), entry)
+                            ? proposal.entry()
+                            : StateEncoding.decodeEntry(entry),
                     nowMillis);
         }
         if (releasedState == null) {

@@ -70,7 +70,9 @@ public final class TicketHistory {
             }
             List<Ticket> tickets = List.copyOf(newestTickets);
             Supplier<TicketBlock> block = Suppliers.memoize(() -> TicketBlock.encodeTickets(tickets));
-            compressionExecutor.execute(block::get);
+            compressionExecutor.execute(() -> {
+                var _ = block.get();
+            });
             blocksByPosition.put(getNewestPosition(), block);
             newestTickets.clear();
             blocksByPosition

@@ -6,9 +6,11 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.ValueDomain;
 import gangway.coordinator.state.SessionMemory;
 import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
+import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
 import gangway.engine.context.Quota;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +83,21 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     @Override
     public BatchSource openSource(PlanNode leaf) {
         PlanNode.VirtualScan scan = (PlanNode.VirtualScan) leaf;
-        ScanRequest scanRequest = request.withDomains(ScanDomains.deriveDomains(root, scan));
+        Map<String, ValueDomain> domains = ScanDomains.deriveDomains(root, scan);
+        return new BatchSource() {
+            @Override
+            public void addDomain(int columnIndex, ValueDomain domain) {
+                domains.putIfAbsent(ScanDomains.getColumnName(scan, columnIndex), domain);
+            }
+
+            @Override
+            public BatchReader openReader(DriverContext driver) {
+                return openScan(scan, request.withDomains(domains));
+            }
+        };
+    }
+
+    private BatchReader openScan(PlanNode.VirtualScan scan, ScanRequest scanRequest) {
         // A list of tickets is held whole, and its transfer delays the managers' grants on the same connection.
         if (scan.table().name().name().equals("tickets")
                 && !scanRequest.domains().containsKey("ticket_id")) {
@@ -91,7 +108,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         endSlice();
         Iterator<Batch> batches = request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest);
         sliceStartNanos = System.nanoTime();
-        return _ -> () -> batches.hasNext() ? batches.next() : null;
+        return () -> batches.hasNext() ? batches.next() : null;
     }
 
     @Override

@@ -28,6 +28,10 @@ final class ScanDomains {
         return domains;
     }
 
+    static String getColumnName(PlanNode.VirtualScan scan, int columnIndex) {
+        return scan.table().columns().get(scan.columnIndexes().get(columnIndex)).name();
+    }
+
     private static void addDomains(Expression condition, PlanNode.VirtualScan scan, Map<String, ValueDomain> domains) {
         switch (condition) {
             case Expression.And and -> and.operands().forEach(operand -> addDomains(operand, scan, domains));
@@ -40,12 +44,7 @@ final class ScanDomains {
                         .map(member -> ((Expression.Constant) member).value())
                         .filter(Objects::nonNull)
                         .toList();
-                domains.put(
-                        scan.table()
-                                .columns()
-                                .get(scan.columnIndexes().get(column.index()))
-                                .name(),
-                        new ValueDomain.AnyOf(values));
+                domains.put(getColumnName(scan, column.index()), new ValueDomain.AnyOf(values));
             }
             default -> {}
         }

@@ -4,6 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.SortBound;
+import gangway.columnar.ValueDomain;
 import gangway.engine.vector.RowBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -32,6 +33,9 @@ public interface BatchSource {
      * before any reader is opened.
      */
     default void addKeyFilter(int columnIndex, KeyFilter keys) {}
+
+    /** Like {@link #addKeyFilter}, for the values outside {@code domain}. A table scan gets its domains in its node instead. */
+    default void addDomain(int columnIndex, ValueDomain domain) {}
 
     /**
      * Permits the source to drop the rows whose integer at {@code columnIndex} sorts after {@code bound}, and to read in any
