@@ -130,8 +130,10 @@ final class FilterEvaluator {
         if (overlaps.size() == 1) {
             integerFilter.filterRows(range, block, overlaps.getFirst(), selection);
         } else {
-            long[] values = ((LongVector) reader.readVector(range, selection)).values();
-            selection.retainIf(index -> union.matchZone(values[index], values[index]) == ZoneMatch.ALL);
+            LongVector vector = (LongVector) reader.readVector(range, selection);
+            long[] values = vector.values();
+            selection.retainIf(
+                    index -> !vector.isNull(index) && union.matchZone(values[index], values[index]) == ZoneMatch.ALL);
         }
     }
 

@@ -238,6 +238,17 @@ class SegmentStoreTest {
                 .containsExactly(List.of(0L));
     }
 
+    /** The block stores NULL as 7, which lies in the last range. */
+    @Test
+    void excludesNullsFromSeveralRanges() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(1L), List.of(3L), List.of(6L), Collections.singletonList(null)));
+        ValueDomain ranges = new ValueDomain.AnyRange(
+                List.of(new ValueDomain.Range(0L, true, 2L, false), new ValueDomain.Range(5L, true, 9L, false)));
+
+        assertThat(scanRows(List.of(KEY), List.of(new ColumnFilter(KEY, ranges)), 1))
+                .containsExactlyInAnyOrder(List.of(1L), List.of(6L));
+    }
+
     /** The long text makes batches start at rows whose fields are not aligned to a byte. */
     @Test
     void readsIntegersOfEveryBitWidth() throws IOException {
