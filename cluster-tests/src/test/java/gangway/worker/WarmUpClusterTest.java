@@ -27,7 +27,7 @@ final class WarmUpClusterTest {
                 CoordinatorWarmUp _ = new CoordinatorWarmUp(endpoint);
                 WarmUpCluster cluster = new WarmUpCluster(config)) {
             endpoint.start();
-            cluster.startWorkers(OPTIONS, new CpuScheduler(OPTIONS.coreCount()));
+            cluster.startWorkers(OPTIONS, CpuScheduler.start(OPTIONS.coreCount()));
             List<QueryReport> writeReports = new ArrayList<>();
             for (WarmUpScript.Statement write : WorkerWarmUp.fetchStatements(
                     endpoint, endpoint.getLocalAddress(), new WarmUpScript.WritesRequest())) {

@@ -182,7 +182,8 @@ final class AdmissionPolicyTest {
     @Test
     void grantsOneMinimalVectorPerTeamBesideEarmark() {
         coordinator.submitRead("a", 6, 6);
-        coordinator.submitRead("b", 6, 6);
+        coordinator.submitRead("b", 2, 2);
+        coordinator.submitRead("b", 4, 4);
 
         long first = submitDemand("c", new Demand(ResourceVector.of(3, 3), 2, true, 1));
         long second = submitDemand("c", new Demand(ResourceVector.of(3, 3), 2, true, 1));
@@ -280,6 +281,39 @@ final class AdmissionPolicyTest {
         assertThat(longTickets).map(cluster::getState).containsExactly(RUNNING, RUNNING, RUNNING, QUEUED);
         assertThat(cluster.getState(submitDemand("a", new Demand(ResourceVector.of(1), 1, true, 1))))
                 .isEqualTo(RUNNING);
+    }
+
+    @Test
+    void admitsShortTicketOfBackfillTeamBeforeTeamWithLowerShare() {
+        coordinator.commitChange(new CatalogChange.AlterTeam(
+                "a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL, null)));
+        submitDemand("a", new Demand(ResourceVector.of(3), 3, false, 9_000_000_000L));
+        long holder = submitDemand("b", new Demand(ResourceVector.of(5), 5, false, 9_000_000_000L));
+        long longTicket = submitDemand("c", new Demand(ResourceVector.of(5), 5, false, 9_000_000_000L));
+        long shortTicket = submitDemand("a", new Demand(ResourceVector.of(2), 2, false, 1));
+        assertThat(cluster.getState(shortTicket)).isEqualTo(QUEUED);
+
+        coordinator.releaseTicket(holder);
+
+        assertThat(List.of(longTicket, shortTicket)).map(cluster::getState).containsExactly(QUEUED, RUNNING);
+    }
+
+    @Test
+    void tellsWorkersHowLongTheTeamsFirstShortTicketHasWaited() {
+        long holder = coordinator.submitRead("a", 6);
+        submitDemand("a", new Demand(ResourceVector.of(6), 6, false, 9_000_000_000L));
+        submitDemand("a", new Demand(ResourceVector.of(6), 6, false, 9_000_000_000L));
+        cluster.advanceTime(1_000);
+        submitDemand("a", new Demand(ResourceVector.of(1), 1, false, 1));
+        cluster.advanceTime(500);
+
+        coordinator.releaseTicket(holder);
+
+        assertThat(coordinator
+                        .getLast(CoordinatorEffect.TicketGranted.class)
+                        .grant()
+                        .shortQueueAgeMillis())
+                .isBetween(500L, 600L);
     }
 
     @Test

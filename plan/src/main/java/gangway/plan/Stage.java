@@ -40,8 +40,4 @@ public record Stage(
     public boolean isMaterialized() {
         return !streamGroups.isEmpty() && streamGroups.getFirst().consumers().length == 0;
     }
-
-    public Stage withPhase(int newPhase) {
-        return new Stage(id, newPhase, root, streamGroups, consumerStageId, workers, estimatedOutputBytes, isSleeping);
-    }
 }

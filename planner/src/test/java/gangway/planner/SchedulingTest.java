@@ -99,7 +99,12 @@ class SchedulingTest {
                                         resized.stages().get(task.stageId()).phase()),
                                 Collectors.summingInt(task -> task.threadCount()))))
                 .allSatisfy((key, threadCount) -> assertThat(threadCount)
-                        .isBetween(1, Math.min(maxThreadCount, resized.vector().getThreads(key.getFirst()))));
+                        .isBetween(
+                                1,
+                                Math.max(
+                                        PlanResizer.countMinThreads(preferred),
+                                        resized.vector().getThreads(key.getFirst()))));
+        assertThat(resized.vector().getMaxThreads()).isEqualTo(maxThreadCount);
     }
 
     @ParameterizedTest

@@ -17,9 +17,6 @@ import picocli.CommandLine.Option;
 /** The {@code gangway worker} command. */
 @Command(name = "gangway worker", description = "Runs a worker in the foreground.")
 public final class WorkerMain extends NodeCommand {
-    /** The carrier threads beyond those of running drivers, for spilling and other short tasks. */
-    private static final int SPARE_CARRIER_COUNT = 2;
-
     @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve.")
     private int threadCapacity = 256;
 
@@ -61,10 +58,8 @@ public final class WorkerMain extends NodeCommand {
             throw new StartupException(
                     "--memory is %s bytes, but the heap has only %s; raise -Xmx".formatted(memoryBytes, heapBytes));
         }
-        // The JDK reads this property when the first virtual thread is created.
-        System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
         OldGenerationLimiter.install();
-        return WorkerNode.start(config, options, new CpuScheduler(coreCount), reason -> {
+        return WorkerNode.start(config, options, CpuScheduler.start(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);
         });

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A query that is estimated to be short gets a minimal vector while another team fills the workers. Its inner {@code LIMIT}
- * sends all rows to one task, and on that vector they are stored first.
+ * sends all rows to one task, and they exceed a worker's space for stored pages.
  */
 class MinimalVectorTest {
     private static final int ROW_COUNT = 200_000;
@@ -46,14 +46,15 @@ class MinimalVectorTest {
     }
 
     @Test
-    void fallsBackToPreferredVectorIfStoredShuffleExceedsDiskLimit() throws Exception {
-        Future<List<String>> rows = failOnMinimalVector(
-                "spilling", "SELECT count(*) FROM (SELECT note FROM orders LIMIT 190000) t WHERE md5(note) <> ''");
-
-        cluster.executeSql("CANCEL TICKETS WHERE team = 'busy'");
+    void streamsShuffleThroughOneThreadPerWorker() throws Exception {
+        Future<List<String>> rows = startOnFullWorkers(
+                "shuffling", "SELECT count(*) FROM (SELECT note FROM orders LIMIT 190000) t WHERE md5(note) <> ''");
 
         assertThat(rows.get()).containsExactly("190000");
-        waitForTicket("spilling", "succeeded|2|f");
+        waitForTicket("shuffling", "succeeded|1|t");
+        assertThat(cluster.queryRows(
+                        "SELECT peak_running_threads FROM gangway.worker_threads WHERE team = 'shuffling'"))
+                .containsExactly("1", "1");
     }
 
     @Test
@@ -61,9 +62,11 @@ class MinimalVectorTest {
         cluster.executeSql(
                 "CREATE TEAM slow WITH (max_run_time = '6 seconds')",
                 "CREATE TABLE factors DISTRIBUTED REPLICATED AS SELECT 1000000 AS factor");
-        Future<List<String>> rows = failOnMinimalVector(
+        Future<List<String>> rows = startOnFullWorkers(
                 "slow",
                 "SELECT count(*) FROM (SELECT note FROM orders LIMIT 20000) t, factors, generate_series(1, factor) i WHERE md5(note || i) <> ''");
+
+        waitForTicket("slow", "queued|1|f");
 
         // The second attempt reads the catalog version of its own grant.
         cluster.executeSql(
@@ -77,8 +80,7 @@ class MinimalVectorTest {
         waitForTicket("slow", "succeeded|2|f");
     }
 
-    /** Returns once the ticket of {@code sql} is queued again. */
-    private static Future<List<String>> failOnMinimalVector(String team, String sql) throws Exception {
+    private static Future<List<String>> startOnFullWorkers(String team, String sql) throws Exception {
         for (int count = 0; count < 8; count++) {
             cluster.sendHttp(0, "busy", "POST", "/v1/queries", "{\"sql\": \"SELECT pg_sleep(600) FROM orders\"}");
         }
@@ -88,7 +90,6 @@ class MinimalVectorTest {
             }
         });
         Thread.startVirtualThread(rows);
-        waitForTicket(team, "queued|1|f");
         return rows;
     }
 

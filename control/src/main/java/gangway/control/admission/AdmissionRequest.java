@@ -16,9 +16,6 @@ public final class AdmissionRequest {
     /** The {@code headSinceMillis} of a request that has not been a runnable head since it was queued. */
     static final long NOT_HEAD = Long.MAX_VALUE;
 
-    /** The estimated CPU time per worker up to which a ticket may use the whole limit of a team with backfill. */
-    private static final long MAX_SHORT_CPU_NANOS = 5_000_000;
-
     static final Comparator<AdmissionRequest> AGE_ORDER = Comparator.<AdmissionRequest>comparingLong(
                     request -> request.headSinceMillis)
             .thenComparingLong(request -> request.ticketId);
@@ -153,6 +150,17 @@ public final class AdmissionRequest {
         }
     }
 
+    /** Lowers the vector of a request that lacks capacity to its minimal one, and returns whether that changed it. */
+    boolean tryMinimizeVector() {
+        if (demand == null
+                || !demand.allowsMinimalVector()
+                || getMinimalVector().equals(vector)) {
+            return false;
+        }
+        setVector(getMinimalVector());
+        return true;
+    }
+
     boolean canUseFloor() {
         return demand != null
                 && demand.allowsMinimalVector()
@@ -171,7 +179,7 @@ public final class AdmissionRequest {
         demand = newDemand;
         isLong = newDemand != null
                 && newDemand.estimatedCpuNanos()
-                        > MAX_SHORT_CPU_NANOS * newDemand.vector().getWorkerCount();
+                        > Demand.computeMaxShortCpuNanos(newDemand.vector().getWorkerCount());
     }
 
     public boolean needsSpacePriority() {

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The candidate that has been a head longest, if for {@link #AGING_THRESHOLD_MILLIS}, goes first and keeps the
  *       earmark until it is admitted. The next one is chosen {@link #AGING_INTERVAL_MILLIS} later.
  *   <li>In a team with the backfill order, later tickets may overtake a blocked head, and short ones a long head.
- *   <li>Short candidates that are still blocked then get their minimal vectors from the {@link FloorLedger floor}.
+ *       They also precede other teams, while short tickets hold less than half of the reserved threads.
+ *   <li>Candidates that are still blocked then get their minimal vectors, if they have any, from the {@link FloorLedger floor}.
  * </ol>
  *
  * <p>{@code docs/architecture/promises.md} proves the resulting bound on the wait.
@@ -46,7 +47,8 @@ public final class AdmissionScheduler {
     private static final double USAGE_WINDOW_MILLIS = 2_000;
 
     private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {
-        int order = Double.compare(left.team.share, right.team.share);
+        int order = Long.compare(left.team.preferredTicketId, right.team.preferredTicketId);
+        order = order != 0 ? order : Double.compare(left.team.share, right.team.share);
         return order != 0 ? order : Long.compare(left.ticketId, right.ticketId);
     };
 
@@ -256,6 +258,11 @@ public final class AdmissionScheduler {
         return getTeam(teamName).head;
     }
 
+    /** Returns the first short request of the team's queue, or null. */
+    public @Nullable AdmissionRequest findFirstShortRequest(String teamName) {
+        return getTeam(teamName).findFirstShortRequest();
+    }
+
     /** Returns false while grants that predate a lowered limit keep the team above it. */
     public boolean isWithinLimit(String teamName) {
         TeamQueue team = teamsByName.get(teamName);
@@ -306,7 +313,7 @@ public final class AdmissionScheduler {
 
     /** Returns whether the candidate lacks capacity, and records its age if so. */
     private boolean isBlocked(AdmissionRequest candidate) {
-        if (ledger.fitsCapacity(candidate)) {
+        if (ledger.fitsCapacity(candidate) || (candidate.tryMinimizeVector() && ledger.fitsCapacity(candidate))) {
             return false;
         }
         oldestBlockedSinceMillis = Math.min(oldestBlockedSinceMillis, candidate.headSinceMillis);
@@ -314,13 +321,16 @@ public final class AdmissionScheduler {
     }
 
     /** Adds the team's head if it is a candidate, or if other tickets may overtake it. */
-    private static void addHead(TeamQueue team, long nowMillis, Collection<AdmissionRequest> heads) {
+    private void addHead(TeamQueue team, long nowMillis, Collection<AdmissionRequest> heads) {
         AdmissionRequest head = team.getRunnableHead();
         if (head != null) {
             head.headSinceMillis = Math.min(head.headSinceMillis, nowMillis);
             head.sizeVector();
             if (team.fitsLimit(head) || team.hasBackfill()) {
                 team.updateShare(head);
+                AdmissionRequest preferred =
+                        team.hasBackfill() && ledger.prefersShortRequests() ? team.findFirstShortRequest() : null;
+                team.preferredTicketId = preferred == null ? Long.MAX_VALUE : preferred.ticketId;
                 heads.add(head);
             }
         }

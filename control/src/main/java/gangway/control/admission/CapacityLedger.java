@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Each worker's capacity, reserved and earmarked threads, live grants and fence. */
 public final class CapacityLedger {
+    private static final double PREFERRED_SHORT_FRACTION = 0.5;
+
     private final ThreadCounts capacities = new ThreadCounts();
     /** Reserved threads minus capacity, so a worker with free threads has a negative count. */
     private final ThreadCounts excessThreads = new ThreadCounts();
@@ -25,6 +27,8 @@ public final class CapacityLedger {
     private final GrantTable grants = new GrantTable();
     private final Map<Long, AdmissionRequest> requestsByGrantIndex = new LinkedHashMap<>();
     private int teamCount;
+    private long shortThreadCount;
+    private long reservedThreadCount;
     private long[] fences = new long[0];
     private ResourceVector earmark = ResourceVector.EMPTY;
     private boolean isSpacePriorityEarmarked;
@@ -100,6 +104,11 @@ public final class CapacityLedger {
         return holder == null ? 0 : holder.ticketId;
     }
 
+    /** Returns whether short requests hold less than half of all reserved threads. */
+    boolean prefersShortRequests() {
+        return shortThreadCount < PREFERRED_SHORT_FRACTION * reservedThreadCount;
+    }
+
     /** Replaces the threads that requests must leave free. */
     void setEarmark(@Nullable AdmissionRequest holder) {
         excessThreadsWithEarmark.subtract(earmark);
@@ -152,6 +161,8 @@ public final class CapacityLedger {
         requestsByGrantIndex.put(request.grantIndex, request);
         grants.addGrant(request.grantIndex, vector);
         excessThreads.add(vector);
+        reservedThreadCount += request.totalThreads;
+        shortThreadCount += request.isLong ? 0 : request.totalThreads;
         if (request.usesFloor) {
             floor.reserveThreads(vector);
         } else {
@@ -167,6 +178,8 @@ public final class CapacityLedger {
         requestsByGrantIndex.remove(request.grantIndex);
         grants.removeGrant(request.grantIndex, vector);
         excessThreads.subtract(vector);
+        reservedThreadCount -= request.totalThreads;
+        shortThreadCount -= request.isLong ? 0 : request.totalThreads;
         if (request.usesFloor) {
             floor.releaseThreads(vector);
         } else {

@@ -13,15 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One team's queue and its column of the ledger. */
 final class TeamQueue {
-    /** How much the threads held now count beside the recent average. More would distort the shares of small capacities. */
-    private static final double CURRENT_THREADS_FACTOR = 1.0 / 16;
-
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
     final NavigableMap<Long, AdmissionRequest> requestsBySequence = new TreeMap<>();
 
-    /** The queued requests that have a demand, if the team has the backfill order: short ones first. */
+    /** The queued requests that have a demand: short ones first. */
     final NavigableSet<AdmissionRequest> requestsByCost =
             new TreeSet<>(Comparator.<AdmissionRequest, Boolean>comparing(request -> request.isLong)
                     .thenComparingLong(AdmissionRequest::getSequence));
@@ -55,18 +52,16 @@ final class TeamQueue {
     /** The team's key in the order of a pass: its recent use, with its head, over its weight. */
     double share;
 
+    /** The key that precedes {@link #share}: the team's next ticket if that is favored as short, or {@code Long.MAX_VALUE}. */
+    long preferredTicketId;
+
     TeamQueue(Team definition) {
         this.definition = definition;
     }
 
     void setDefinition(Team newDefinition) {
-        boolean hadBackfill = hasBackfill();
         definition = newDefinition;
         ledgerVersion++;
-        if (hasBackfill() != hadBackfill) {
-            requestsByCost.clear();
-            requestsBySequence.values().forEach(this::indexByCost);
-        }
     }
 
     int getThreadLimit() {
@@ -91,10 +86,16 @@ final class TeamQueue {
         return hasBackfill() && request.isLong;
     }
 
+    /**
+     * The average corrects the threads held now by at most one grant. That suffices for shares of less than one query, and
+     * does not punish a team for having used idle threads.
+     */
     void updateShare(AdmissionRequest runnableHead) {
-        double threadCount = averageThreads
-                + CURRENT_THREADS_FACTOR * reservedThreads.getTotal()
-                + HEAD_THREADS_FACTOR * runnableHead.totalThreads;
+        long currentThreads = reservedThreads.getTotal();
+        int headThreads = runnableHead.totalThreads;
+        double threadCount = Math.clamp(averageThreads, (double) (currentThreads - headThreads), (double)
+                        (currentThreads + headThreads))
+                + HEAD_THREADS_FACTOR * headThreads;
         share = threadCount / definition.settings().weight();
     }
 
@@ -107,7 +108,7 @@ final class TeamQueue {
     }
 
     void indexByCost(AdmissionRequest request) {
-        if (hasBackfill() && request.isQueued && request.demand != null) {
+        if (request.isQueued && request.demand != null) {
             requestsByCost.add(request);
         }
     }
@@ -116,6 +117,11 @@ final class TeamQueue {
     @Nullable
     AdmissionRequest getRunnableHead() {
         return head == null || head.vector == null || definition.isPaused() ? null : head;
+    }
+
+    @Nullable
+    AdmissionRequest findFirstShortRequest() {
+        return requestsByCost.isEmpty() || requestsByCost.first().isLong ? null : requestsByCost.first();
     }
 
     void addRequest(AdmissionRequest request) {

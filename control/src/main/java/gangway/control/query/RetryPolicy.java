@@ -46,7 +46,6 @@ public final class RetryPolicy {
     private boolean mayReplaceTicket;
     private boolean isAttemptRunning;
     private boolean isResultPublished;
-    private boolean isScheduleSerialized;
     private boolean isAttemptAbandoned;
     private @Nullable SqlError cancellation;
 
@@ -66,17 +65,11 @@ public final class RetryPolicy {
 
     public void onGranted(Grant grant) {
         attempt = grant.attempt();
-        isScheduleSerialized = false;
         isAttemptAbandoned = false;
     }
 
     public void onAttemptStarted() {
         isAttemptRunning = true;
-    }
-
-    /** The attempt stores its shuffles in order to fit a minimal vector, and a limit that this exceeds must not fail it. */
-    public void onScheduleSerialized() {
-        isScheduleSerialized = true;
     }
 
     /** Returns whether the host may stop a healthy attempt in favor of another. If so, its rows are never published. */
@@ -154,10 +147,7 @@ public final class RetryPolicy {
         }
         return switch (failure) {
             case null -> new Succeed();
-            case FailureCause.StatementError(SqlError error) ->
-                isScheduleSerialized && FailureCause.isLackOfSpace(error) && isRepeatable()
-                        ? new Requeue(failure)
-                        : new Fail(error);
+            case FailureCause.StatementError(SqlError error) -> new Fail(error);
             case FailureCause.NodeLoss _,
                     FailureCause.DiskFault _,
                     FailureCause.BetterPlan _,

@@ -423,9 +423,7 @@ public final class TicketRegistry {
         if (ticket.attempt++ == 0) {
             ticket.admissionIndex = ++lastAdmissionIndex;
             ticket.admittedAtMillis = context.wallTimeMillis;
-            // The clock of a new leader can be behind that of the last one.
-            usage.recordAdmission(
-                    ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
+            usage.recordAdmission(ticket.request.team(), computeWaitMillis(ticket));
         }
         ticket.grantedAtClusterMillis = context.clusterTimeMillis;
         ticket.runTime = new RunTime(ticket.runTime.endedMillis(), context.wallTimeMillis);
@@ -433,6 +431,7 @@ public final class TicketRegistry {
         if (ticket.request.isWrite()) {
             setWriteId(ticket, grantIndex);
         }
+        AdmissionRequest blocked = scheduler.findFirstShortRequest(ticket.request.team());
         Grant grant = new Grant(
                 grantIndex,
                 ticket.getTicketId(),
@@ -444,8 +443,14 @@ public final class TicketRegistry {
                 vector,
                 scheduler.getLedger().getFences(vector),
                 ticket.admission.needsSpacePriority(),
-                Math.max(0, context.wallTimeMillis - ticket.submittedAtMillis));
+                computeWaitMillis(ticket),
+                blocked == null ? 0 : computeWaitMillis(getTicket(blocked)));
         coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
+    }
+
+    private long computeWaitMillis(LiveTicket ticket) {
+        // The clock of a new leader can be behind that of the last one.
+        return Math.max(0, context.wallTimeMillis - ticket.submittedAtMillis);
     }
 
     private SqlError explainTimeout(LiveTicket ticket) {

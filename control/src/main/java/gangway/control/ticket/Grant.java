@@ -12,6 +12,7 @@ import java.util.List;
  * @param fences the fence of each worker of {@code vector}, in ascending worker order
  * @param hasSpacePriority whether the attempt takes the memory and disk space that it needs from other queries
  * @param waitMillis the time from the ticket's submission to this grant
+ * @param shortQueueAgeMillis the wait so far of the team's first short ticket that is still queued, or 0
  */
 public record Grant(
         long grantIndex,
@@ -24,7 +25,8 @@ public record Grant(
         ResourceVector vector,
         long[] fences,
         boolean hasSpacePriority,
-        long waitMillis) {
+        long waitMillis,
+        long shortQueueAgeMillis) {
 
     /** Returns each worker's part of this grant, in ascending worker order. */
     public List<WorkerGrant> splitByWorker() {
@@ -42,7 +44,8 @@ public record Grant(
                         run.threadCount(),
                         fences[parts.size()],
                         hasSpacePriority,
-                        waitMillis));
+                        waitMillis,
+                        shortQueueAgeMillis));
             }
         }
         return parts;

@@ -17,7 +17,8 @@ public record WorkerGrant(
         int threadCount,
         long fence,
         boolean hasSpacePriority,
-        long waitMillis) {
+        long waitMillis,
+        long shortQueueAgeMillis) {
     public WorkerGrant withGrantIndex(long newGrantIndex) {
         return new WorkerGrant(
                 newGrantIndex,
@@ -30,6 +31,7 @@ public record WorkerGrant(
                 threadCount,
                 fence,
                 hasSpacePriority,
-                waitMillis);
+                waitMillis,
+                shortQueueAgeMillis);
     }
 }

@@ -78,6 +78,6 @@ final class WorkerControllerTest {
     }
 
     private static WorkerGrant createGrant(long grantIndex, long fence) {
-        return new WorkerGrant(grantIndex, grantIndex, 1, "a", 4, 1, 0, 4, fence, false, 0);
+        return new WorkerGrant(grantIndex, grantIndex, 1, "a", 4, 1, 0, 4, fence, false, 0, 0);
     }
 }

@@ -25,13 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
 
-    /** The estimates per worker up to which a plan may run on a minimal vector. */
+    /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
     private static final long MAX_MINIMAL_CPU_NANOS = 1_000_000_000;
-
-    private static final long MAX_SERIALIZED_BYTES = 32 << 20;
-
-    /** The run time after which a serialized plan is given up for the preferred one. */
-    private static final long SERIALIZED_TIMEOUT_MILLIS = 30_000;
 
     private final QuerySpecification.DistributedWork work;
     private final String team;
@@ -40,8 +35,8 @@ final class PlanSelector {
 
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
-    private boolean isSerialized;
-    private boolean hasRunSerialized;
+    private boolean sharesThreads;
+    private boolean allowsMinimalVector = true;
 
     PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
@@ -86,46 +81,31 @@ final class PlanSelector {
 
     Demand getDemand() {
         DistributedPlan current = requireNonNull(plan);
-        int minThreadCount = PlanResizer.countMinThreads(current);
         long cpuNanos = current.estimatedCpuNanos();
-        boolean isShort = cpuNanos > 0
+        boolean isSmall = allowsMinimalVector
+                && cpuNanos > 0
                 && cpuNanos <= MAX_MINIMAL_CPU_NANOS * current.vector().getWorkerCount()
                 && current.stages().stream().noneMatch(Stage::isSleeping);
-        boolean canSerialize =
-                !hasRunSerialized && PlanResizer.estimateSerializedBytes(current) <= MAX_SERIALIZED_BYTES;
-        return new Demand(current.vector(), minThreadCount, isShort && (minThreadCount == 1 || canSerialize), cpuNanos);
+        return new Demand(current.vector(), isSmall ? 1 : PlanResizer.countMinThreads(current), isSmall, cpuNanos);
     }
 
     /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */
     @Nullable
     DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
         DistributedPlan preferred = selectValidPlan(catalog);
-        isSerialized = false;
-        if (fitsGrant(preferred.vector(), granted)) {
-            return preferred;
-        }
-        Demand demand = getDemand();
-        int threadCount = granted.getMaxThreads();
-        if (!fitsGrant(
-                preferred
-                        .vector()
-                        .limitThreads(
-                                Math.max(threadCount, demand.allowsMinimalVector() ? 1 : demand.minThreadCount())),
-                granted)) {
-            return null;
-        }
-        isSerialized = threadCount < demand.minThreadCount();
-        hasRunSerialized |= isSerialized;
-        return PlanResizer.limitThreads(preferred, threadCount);
+        DistributedPlan resized = PlanResizer.limitThreads(preferred, granted.getMaxThreads());
+        sharesThreads = PlanResizer.countMinThreads(preferred) > granted.getMaxThreads();
+        return fitsGrant(resized.vector(), granted) ? resized : null;
     }
 
-    /** Returns whether the latest selected plan runs its stages one after another in order to fit its grant. */
-    boolean isSerialized() {
-        return isSerialized;
+    /** Returns whether tasks of the latest selected plan take turns on the threads of its grant. */
+    boolean sharesThreads() {
+        return sharesThreads;
     }
 
-    long getSerializedTimeoutMillis(Catalog catalog) {
-        return Math.min(SERIALIZED_TIMEOUT_MILLIS, catalog.getTeamSettings(team).maxRunTimeMillis() / 2);
+    /** Makes later demands include a thread for each task, because the query is not as short as estimated. */
+    void forbidMinimalVector() {
+        allowsMinimalVector = false;
     }
 
     /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */

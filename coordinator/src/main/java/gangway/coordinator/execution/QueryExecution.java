@@ -78,7 +78,7 @@ final class QueryExecution implements Attempt.Listener {
     private @Nullable SplitSequence splits;
 
     private @Nullable Future<?> timeout;
-    private @Nullable Future<?> serializedTimeout;
+    private @Nullable Future<?> minimalVectorTimeout;
     private @Nullable Thread joinThread;
 
     /** The latest ticket, or 0. Other threads read it. */
@@ -256,10 +256,9 @@ final class QueryExecution implements Attempt.Listener {
             if (!specification.isCompaction()) {
                 StorageLimitMonitor.watchAttempt(next, services);
             }
-            if (plans.isSerialized()) {
-                retries.onScheduleSerialized();
-                serializedTimeout =
-                        scheduleEvent(plans.getSerializedTimeoutMillis(catalog), () -> stopSerializedAttempt(grant));
+            if (plans.sharesThreads()) {
+                minimalVectorTimeout = scheduleEvent(
+                        catalog.getTeamSettings(grant.team()).maxRunTimeMillis() / 2, () -> stopMinimalAttempt(grant));
             }
         } catch (SqlException exception) {
             // A shard without a readable replica may get one before the managers' planning deadline.
@@ -274,8 +273,9 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
-    private void stopSerializedAttempt(Grant grant) {
+    private void stopMinimalAttempt(Grant grant) {
         if (attempt != null && attempt.getGrant().equals(grant) && retries.tryAbandonAttempt()) {
+            requireNonNull(plans).forbidMinimalVector();
             attempt.fail(FailureCause.fromError(MINIMAL_VECTOR_TIMEOUT));
         }
     }
@@ -355,8 +355,8 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private void finishAttempt(Attempt ended, Attempt.Result result) {
-        if (serializedTimeout != null) {
-            serializedTimeout.cancel(false);
+        if (minimalVectorTimeout != null) {
+            minimalVectorTimeout.cancel(false);
         }
         attempt = null;
         runTime = Duration.ofNanos(System.nanoTime() - attemptStartNanos);

@@ -54,7 +54,7 @@ final class PhasedTasks {
         List<Task> scaledTasks = new ArrayList<>(tasks.size());
         for (Task task : tasks) {
             int index = computeIndex(task);
-            int availableThreads = maxThreadCount - taskCounts[index];
+            int availableThreads = Math.max(0, maxThreadCount - taskCounts[index]);
             scaledTasks.add(
                     extraThreads[index] <= availableThreads
                             ? task

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isConfirmation whether the grant has no thread on the worker and never will
  * @param failure null if all of the worker's tasks succeeded
- * @param peakThreadCount the most drivers that existed at one time
+ * @param peakThreadCount the most permits that were in use at one time
  * @param resultTail the last message of the worker's result stream, if it has one
  */
 public record QueryReport(

@@ -32,6 +32,11 @@ final class ReleasedLogTest {
     private static final int SEED_COUNT = 100;
     private static final Codec<Recording> CODEC = Codec.of(Recording.class);
 
+    /** The state that only the admission policy writes. It may change with each release, and affects only later passes. */
+    private static final String POLICY_FIELDS = "admissionPass\\.(isPending|lastAdmissions)"
+            + "|scheduler\\.(agedTicketId|nextAgingAtMillis|averageThreadsByTeam|lastPassAtMillis)"
+            + "|.*\\.(headSinceMillis|isSized|shortQueueAgeMillis)";
+
     record Recording(List<RecordedLog> logs) {}
 
     record RecordedLog(List<LogEntry> entries, ClusterSnapshot finalState) {}
@@ -47,9 +52,13 @@ final class ReleasedLogTest {
             List<RecordedLog> logs = CODEC.decode(input.readAllBytes()).logs();
             assertThat(logs).isNotEmpty();
             for (RecordedLog log : logs) {
-                assertThat(replayLog(log.entries()).finalState())
+                ClusterSnapshot replayed = replayWithLastPass(log);
+                assertThat(replayed.stateIndex()).isEqualTo(log.finalState().stateIndex() + 1);
+                assertThat(replayed)
                         .usingRecursiveComparison()
                         .ignoringFieldsMatchingRegexes(".*\\.(message|hint|blockedReason|writes\\.summaries)")
+                        .ignoringFields("stateIndex")
+                        .ignoringFieldsMatchingRegexes(POLICY_FIELDS)
                         .isEqualTo(log.finalState());
             }
         }
@@ -68,6 +77,19 @@ final class ReleasedLogTest {
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file, CREATE_NEW))) {
             output.write(CODEC.encode(new Recording(logs)));
         }
+    }
+
+    /** The decisions of another policy's pass are applied with the following entry, so one is added. */
+    private static ClusterSnapshot replayWithLastPass(RecordedLog log) {
+        LogEntry last = log.entries().getLast();
+        List<LogEntry> entries = new ArrayList<>(log.entries());
+        entries.add(new LogEntry(
+                last.clusterTimeMillis(),
+                last.wallTimeMillis(),
+                List.of(),
+                last.policyVersion(),
+                log.finalState().admissionPass().lastAdmissions()));
+        return replayLog(entries).finalState();
     }
 
     private static RecordedLog replayLog(List<LogEntry> entries) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Counts each team's reserved threads and live drivers, independently of the ledger. Thread-safe. */
+/** Counts each team's reserved threads and permits in use, independently of the ledger. Thread-safe. */
 public final class ThreadAccounting implements AutoCloseable {
     private static final class Counters {
         int reservedThreads;
@@ -38,16 +38,14 @@ public final class ThreadAccounting implements AutoCloseable {
         appendAuditEvent("release", grant);
     }
 
-    synchronized void recordDriverStart(WorkerGrant grant) {
+    synchronized void addRunningThreads(WorkerGrant grant, int threadCount) {
         Counters counters = getCounters(grant);
-        counters.runningThreads++;
+        counters.runningThreads += threadCount;
         counters.peakRunningThreads = Math.max(counters.peakRunningThreads, counters.runningThreads);
     }
 
-    synchronized void recordDriverExit(WorkerGrant grant, long cpuNanos) {
-        Counters counters = getCounters(grant);
-        counters.runningThreads--;
-        counters.cpuNanos += cpuNanos;
+    synchronized void addCpuTime(WorkerGrant grant, long cpuNanos) {
+        getCounters(grant).cpuNanos += cpuNanos;
     }
 
     synchronized List<WorkerStatus.TeamThreads> listTeams() {

@@ -36,7 +36,7 @@ import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
 import gangway.worker.replica.UnwritableSegmentException;
-import gangway.worker.scheduler.CpuScheduler;
+import gangway.worker.scheduler.CpuAccount;
 import gangway.worker.task.DriverThread;
 import gangway.worker.task.MemoryPool;
 import gangway.worker.task.QueryContext;
@@ -48,7 +48,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
             Suppliers.memoize(() -> getPlan().findScannedTableIds());
     private final QueryExchanges exchanges;
     private final MaterializedResults materializedResults = new MaterializedResults();
-    private final CpuScheduler.CpuAccount cpuAccount;
+    private final CpuAccount cpuAccount;
+    private final GrantPermits permits;
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
     private final SilenceDetector silenceDetector;
@@ -80,7 +80,6 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
-    private int peakDriverCount;
     private volatile List<Integer> brokenPeers = List.of();
     private volatile boolean hasExited;
     private volatile @Nullable FailureCause failure;
@@ -104,12 +103,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
         grant = start.grant();
         silenceDetector = new SilenceDetector(start.workerCount());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
-        cpuAccount = services.scheduler()
-                .openAccount(
-                        grant.team(),
-                        grant.teamWeight(),
-                        start.estimatedCpuNanos(),
-                        TimeUnit.MILLISECONDS.toNanos(grant.waitMillis()));
+        cpuAccount = services.scheduler().openAccount(grant, start.estimatedCpuNanos(), start.workerCount());
+        permits = new GrantPermits(grant, start.tasks(), threads);
         ResourceOwner owner = new ResourceOwner(
                 grant.team(), grant.hasSpacePriority(), error -> fail(new FailureCause.SpaceShortage(error)));
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
@@ -238,7 +233,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                     start.splitIndex(),
                     isConfirmation,
                     failure,
-                    peakDriverCount,
+                    permits.getPeakCount(),
                     taskReports,
                     resultTail);
         }
@@ -323,15 +318,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     @Override
     public synchronized void startDriver(TaskRunner task) {
-        checkState(
-                drivers.size() < grant.threadCount(),
-                "all %s permits of grant %s are in use",
-                grant.threadCount(),
-                grant.grantIndex());
-        DriverThread driver = new DriverThread(this, task, cpuAccount, self -> runDriver(task, self));
+        DriverThread driver = new DriverThread(this, task, cpuAccount, permits, self -> runDriver(task, self));
         drivers.add(driver);
-        peakDriverCount = Math.max(peakDriverCount, drivers.size());
-        threads.recordDriverStart(grant);
         driver.start();
     }
 
@@ -359,7 +347,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
         } catch (RuntimeException | Error exception) {
             failWithException(exception);
         }
-        threads.recordDriverExit(grant, driver.getCpuNanos());
+        permits.releasePermit();
+        threads.addCpuTime(grant, driver.getCpuNanos());
         if (removeDriver(driver)) {
             hasExited = true;
             onExited.run();

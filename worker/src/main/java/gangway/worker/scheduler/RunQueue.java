@@ -1,105 +1,140 @@
 package gangway.worker.scheduler;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders runnable threads. Not thread-safe, and reads no clock.
+ * Chooses the team whose thread runs next. Not thread-safe, and reads no clock.
  *
- * <p>The next team is the one with the least CPU time divided by weight. Within it, the next thread is the one with the
- * earliest deadline.
+ * <ol>
+ *   <li><em>Light</em> teams go first: those that use a small part of their weighted share. See journal/flood-fairness.md.
+ *   <li>Otherwise it is the turn of the team with the least CPU time divided by weight.
+ *   <li>If no short query waits for that team, it lends its turn to the team for which one has waited longest. It does
+ *       so only for a few seconds. See journal/short-queries.md.
+ * </ol>
  */
 final class RunQueue<T> {
+    /** The part of its share that a light team may use on average. */
+    static final double LIGHT_FRACTION = 0.25;
 
-    private record Entry<T>(T thread, long deadlineNanos) {}
+    /** A light team may use its fraction this far in advance. */
+    static final long LIGHT_BURST_NANOS = 500_000_000;
 
-    /** The scheduling state of one team. */
-    static final class Team<T> {
-        private final PriorityQueue<Entry<T>> entries =
-                new PriorityQueue<>(Comparator.comparingLong(Entry::deadlineNanos));
-        private double weight;
-        private double virtualNanos;
+    /** The longest time for which a team lends its turns at once, and thus the most that its queries are delayed. */
+    static final long MAX_LENT_NANOS = 3_000_000_000L;
 
-        /** The key in {@link #runnableTeams}. It lags {@link #virtualNanos} until the team reaches the head. */
-        private double queuedVirtualNanos;
-    }
+    /** A loan counts against that limit for this multiple of its length, so a team that is never idle lends 5% at most. */
+    private static final int LOAN_EXPIRY_FACTOR = 20;
 
-    private final Map<String, Team<T>> teamsByName = new HashMap<>();
-    private final PriorityQueue<Team<T>> runnableTeams =
-            new PriorityQueue<>(Comparator.comparingDouble(team -> team.queuedVirtualNanos));
-    private final long maxCreditNanos;
+    /** The CPU time that one loan transfers. */
+    private static final long LOAN_NANOS = 2_000_000;
+
+    /** A team with this share of the worker borrows nothing, so a flood of lookups takes no more than half from one other team. */
+    private static final double MAX_BORROWER_SHARE = 0.5;
+
+    /** The CPU time per core that a team saves while it has no runnable thread, as between two of its queries. */
+    private static final long MAX_CREDIT_NANOS = 8_000_000;
+
+    private final int coreCount;
+
+    /** They are few, and each rule needs another order. */
+    private final List<TeamRunQueue<T>> runnableTeams = new ArrayList<>();
+
     private double currentVirtualNanos;
 
-    /** An idle team saves up to {@code maxCreditNanos} of CPU time, which it can then use ahead of the busy teams. */
-    RunQueue(long maxCreditNanos) {
-        this.maxCreditNanos = maxCreditNanos;
+    RunQueue(int coreCount) {
+        this.coreCount = coreCount;
     }
 
-    /** Returns the team called {@code name}, and sets its weight. */
-    Team<T> configureTeam(String name, double weight) {
-        Team<T> team = teamsByName.computeIfAbsent(name, _ -> new Team<>());
-        team.weight = weight;
-        return team;
-    }
-
-    void chargeTeam(Team<T> team, long serviceNanos) {
-        team.virtualNanos += serviceNanos / team.weight;
-    }
-
-    void addThread(T thread, Team<T> team, long deadlineNanos) {
-        if (team.entries.isEmpty()) {
-            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - maxCreditNanos / team.weight);
-            enqueueTeam(team);
+    void addThread(T thread, TeamRunQueue<T> team, QueryDeadline query, long nowNanos) {
+        if (team.isEmpty()) {
+            team.virtualNanos =
+                    Math.max(team.virtualNanos, currentVirtualNanos - MAX_CREDIT_NANOS * coreCount / team.getWeight());
+            long idleNanos = Math.clamp(nowNanos - team.paidAtNanos, 0, MAX_LENT_NANOS);
+            team.loansExpireAtNanos = Math.max(nowNanos, team.loansExpireAtNanos - LOAN_EXPIRY_FACTOR * idleNanos);
+            team.lastTurnAtNanos = nowNanos;
+            runnableTeams.add(team);
         }
-        team.entries.add(new Entry<>(thread, deadlineNanos));
+        team.addThread(thread, query);
     }
 
-    /** Changes the deadline of those queued threads of {@code team} that match {@code filter}. */
-    void updateDeadlines(Team<T> team, Predicate<T> filter, long deadlineNanos) {
-        for (Entry<T> entry : List.copyOf(team.entries)) {
-            if (filter.test(entry.thread())) {
-                team.entries.remove(entry);
-                team.entries.add(new Entry<>(entry.thread(), deadlineNanos));
+    void chargeSlice(TeamRunQueue<T> team, QueryDeadline query, Slice slice) {
+        query.chargeService(slice.cpuNanos(), slice.endNanos());
+        team.chargeService(slice.cpuNanos());
+        // Elapsed time counts here, so that no team is light merely because the machine is overloaded.
+        double unpaidNanos = Math.max(0, team.paidAtNanos - slice.endNanos())
+                + slice.elapsedNanos() / (LIGHT_FRACTION * coreCount * computeShare(team));
+        team.paidAtNanos = slice.endNanos() + Math.min((long) unpaidNanos, 2 * LIGHT_BURST_NANOS);
+    }
+
+    /** Returns the next thread of the light team with the least recent use, or null. */
+    @Nullable
+    T pollLightThread(long nowNanos) {
+        TeamRunQueue<T> next = null;
+        for (TeamRunQueue<T> team : runnableTeams) {
+            boolean isLight = team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS && !team.hasQueuedShortTicket();
+            if (isLight && team.runningCount < coreCount && (next == null || team.paidAtNanos < next.paidAtNanos)) {
+                next = team;
             }
         }
+        return next == null ? null : removeNextThread(next);
     }
 
     @Nullable
-    T pollThread() {
-        Team<T> team = findNextTeam();
-        if (team == null) {
+    T pollThread(long nowNanos) {
+        TeamRunQueue<T> owner = null;
+        for (TeamRunQueue<T> team : runnableTeams) {
+            if (owner == null || team.virtualNanos < owner.virtualNanos) {
+                owner = team;
+            }
+        }
+        if (owner == null) {
             return null;
         }
-        currentVirtualNanos = Math.max(currentVirtualNanos, team.virtualNanos);
-        T thread = team.entries.remove().thread();
-        if (team.entries.isEmpty()) {
-            runnableTeams.remove();
+        currentVirtualNanos = Math.max(currentVirtualNanos, owner.virtualNanos);
+        TeamRunQueue<T> borrower = canLend(owner, nowNanos) ? findBorrower(owner) : null;
+        if (borrower != null) {
+            owner.virtualNanos += LOAN_NANOS / owner.getWeight();
+            borrower.virtualNanos -= LOAN_NANOS / borrower.getWeight();
+            owner.loansExpireAtNanos = Math.max(owner.loansExpireAtNanos, nowNanos)
+                    + LOAN_EXPIRY_FACTOR * (nowNanos - owner.lastTurnAtNanos);
+        }
+        owner.lastTurnAtNanos = nowNanos;
+        return removeNextThread(borrower != null ? borrower : owner);
+    }
+
+    private T removeNextThread(TeamRunQueue<T> team) {
+        T thread = team.removeNextThread();
+        if (team.isEmpty()) {
+            runnableTeams.remove(team);
         }
         return thread;
     }
 
-    /** Returns the CPU time that {@code team} can use before the next team has precedence, or a negative time if it has. */
-    double computeLagNanos(Team<T> team) {
-        Team<T> next = findNextTeam();
-        return next == null ? 0 : (next.virtualNanos - team.virtualNanos) * team.weight;
+    private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
+        return !team.isNextThreadShort() && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
     }
 
-    private @Nullable Team<T> findNextTeam() {
-        Team<T> team = runnableTeams.peek();
-        while (team != null && team.queuedVirtualNanos < team.virtualNanos) {
-            enqueueTeam(runnableTeams.remove());
-            team = runnableTeams.peek();
+    /** A lender that has a short ticket in its own queue lends only to short queries that are running. */
+    private @Nullable TeamRunQueue<T> findBorrower(TeamRunQueue<T> lender) {
+        TeamRunQueue<T> borrower = null;
+        long earliestNanos = TeamRunQueue.NOT_URGENT;
+        for (TeamRunQueue<T> team : runnableTeams) {
+            long urgentSinceNanos = team.getUrgentSinceNanos();
+            if (urgentSinceNanos < earliestNanos && (team.isNextThreadShort() || !lender.hasQueuedShortTicket())) {
+                borrower = team;
+                earliestNanos = urgentSinceNanos;
+            }
         }
-        return team;
+        return borrower != null && computeShare(borrower) < MAX_BORROWER_SHARE ? borrower : null;
     }
 
-    private void enqueueTeam(Team<T> team) {
-        team.queuedVirtualNanos = team.virtualNanos;
-        runnableTeams.add(team);
+    private double computeShare(TeamRunQueue<T> team) {
+        double totalWeight = team.isEmpty() ? team.getWeight() : 0;
+        for (TeamRunQueue<T> runnableTeam : runnableTeams) {
+            totalWeight += runnableTeam.getWeight();
+        }
+        return team.getWeight() / totalWeight;
     }
 }

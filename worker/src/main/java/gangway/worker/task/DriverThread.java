@@ -3,31 +3,43 @@ package gangway.worker.task;
 import gangway.engine.context.DriverContext;
 import gangway.expression.SessionValues;
 import gangway.rpc.stream.Waiter;
-import gangway.worker.scheduler.CpuScheduler;
+import gangway.worker.scheduler.CpuAccount;
+import gangway.worker.scheduler.ScheduledThread;
+import gangway.worker.scheduler.ScheduledThread.BlockingCall;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A virtual thread that works on one task and holds one permit of its query's grant. */
+/** A virtual thread that works on one task while it holds one permit of its query's grant. */
 public final class DriverThread implements DriverContext, Waiter {
-    private interface BlockingCall {
-        void run() throws InterruptedException;
-    }
+    /** The running time after which a driver passes its permit on, so that a consumer can end its producers early. */
+    private static final long PERMIT_SLICE_NANOS = 10_000_000;
 
     private final QueryContext query;
     private final TaskRunner task;
-    private final CpuScheduler.ScheduledThread thread;
+    private final ScheduledThread thread;
+    private final ThreadPermits permits;
+    private long permitSliceEndNanos;
 
     /** Set only during a {@link BlockingCall}: an interrupt anywhere else could close a channel that others share. */
     private @Nullable Thread interruptibleThread;
 
+    /** {@code body} starts with a permit, and releases it. */
     public DriverThread(
-            QueryContext query, TaskRunner task, CpuScheduler.CpuAccount account, Consumer<DriverThread> body) {
+            QueryContext query,
+            TaskRunner task,
+            CpuAccount account,
+            ThreadPermits permits,
+            Consumer<DriverThread> body) {
         this.query = query;
         this.task = task;
-        thread = account.createThread(() -> body.accept(this));
+        this.permits = permits;
+        thread = account.createThread(() -> {
+            acquirePermit();
+            body.accept(this);
+        });
     }
 
     public void start() {
@@ -63,6 +75,10 @@ public final class DriverThread implements DriverContext, Waiter {
         if (thread.passCheckpoint()) {
             task.addDriver();
         }
+        if (permits.hasWaitingDriver() && thread.getRunningNanos() >= permitSliceEndNanos) {
+            permits.releasePermit();
+            acquirePermit();
+        }
     }
 
     @Override
@@ -73,14 +89,14 @@ public final class DriverThread implements DriverContext, Waiter {
     @Override
     public void awaitLatch(CountDownLatch latch) {
         if (latch.getCount() > 0) {
-            runBlocking(latch::await);
+            awaitOtherDriver(() -> runBlocking(latch::await));
         }
     }
 
     @Override
     public void suspend() {
         query.throwIfFailed();
-        thread.suspend();
+        awaitOtherDriver(thread::suspend);
         query.throwIfFailed();
     }
 
@@ -96,19 +112,35 @@ public final class DriverThread implements DriverContext, Waiter {
         return future.join();
     }
 
-    private void runBlocking(BlockingCall call) {
+    private void awaitOtherDriver(Runnable wait) {
+        if (!permits.isShared()) {
+            wait.run();
+            return;
+        }
+        permits.releasePermit();
+        try {
+            wait.run();
+        } finally {
+            acquirePermit();
+        }
+    }
+
+    private void acquirePermit() {
+        thread.runBlocking(permits::acquirePermit);
+        permitSliceEndNanos = thread.getRunningNanos() + PERMIT_SLICE_NANOS;
+    }
+
+    private void runBlocking(BlockingCall<InterruptedException> call) {
         setInterruptibleThread(Thread.currentThread());
-        thread.releaseCore();
         try {
             query.throwIfFailed();
-            call.run();
+            thread.runBlocking(call);
         } catch (InterruptedException exception) {
             query.throwIfFailed();
             throw new IllegalStateException("a driver was interrupted although its query has not failed", exception);
         } finally {
             setInterruptibleThread(null);
             var _ = Thread.interrupted();
-            thread.acquireCore();
         }
     }
 

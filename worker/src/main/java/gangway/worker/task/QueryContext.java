@@ -26,7 +26,7 @@ public interface QueryContext {
 
     void throwIfFailed();
 
-    /** Starts a driver on a free permit. The plan guarantees one to a task that is below its thread count. */
+    /** Starts a driver of a task that is below its thread count. */
     void startDriver(TaskRunner task);
 
     /** Returns for how long a peer may be silent before it counts as lost. */

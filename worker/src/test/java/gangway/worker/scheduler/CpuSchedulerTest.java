@@ -3,87 +3,188 @@ package gangway.worker.scheduler;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Splitter;
+import gangway.control.ticket.WorkerGrant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(30)
+@Timeout(60)
 class CpuSchedulerTest {
-    @Test
-    void neverRunsMoreThreadsThanCores() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(2).openAccount("finance", 1, 0, 0);
-        AtomicInteger runningCount = new AtomicInteger();
-        AtomicInteger peakCount = new AtomicInteger();
-        CountDownLatch exits = new CountDownLatch(20);
-        for (int index = 0; index < 20; index++) {
-            startThread(account, self -> {
-                for (int round = 0; round < 5; round++) {
-                    peakCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
-                    runningCount.decrementAndGet();
-                    self.releaseCore();
-                    self.acquireCore();
-                }
-                exits.countDown();
-            });
-        }
-        exits.await();
+    private static final int MAX_NICE_VALUE = 19;
 
-        assertThat(peakCount.get()).isLessThanOrEqualTo(2);
+    /** The index of the nice value among the fields of a stat file that follow the thread's name. */
+    private static final int NICE_FIELD_INDEX = 16;
+
+    /** The running time after which a team that has a core to itself is no longer light. */
+    private static final long HEAVY_NANOS = Duration.ofMillis(400).toNanos();
+
+    private interface ThreadBody<T> {
+        T run(ScheduledThread self) throws Exception;
+    }
+
+    private final CpuScheduler scheduler = CpuScheduler.start(1);
+    private final AtomicBoolean isFinished = new AtomicBoolean();
+
+    @Test
+    void runsAtMostOneThreadMoreThanThereAreCores() throws Exception {
+        AtomicInteger runningCount = new AtomicInteger();
+        List<Future<Integer>> peakCounts = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            peakCounts.add(startThread("team" + index % 4, self -> {
+                int peakCount = 0;
+                for (int round = 0; round < 5; round++) {
+                    peakCount = Math.max(peakCount, runningCount.incrementAndGet());
+                    for (long endNanos = self.getRunningNanos() + 200_000; self.getRunningNanos() < endNanos; ) {
+                        Thread.onSpinWait();
+                    }
+                    runningCount.decrementAndGet();
+                    self.runBlocking(() -> Thread.sleep(1));
+                }
+                return peakCount;
+            }));
+        }
+
+        assertThat(peakCounts)
+                .allSatisfy(peakCount -> assertThat(peakCount.get()).isBetween(1, 2));
     }
 
     @Test
     void givesCoreOfSuspendedAndBusyThreadsToOthers() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(1).openAccount("finance", 1, 0, 0);
-        BlockingQueue<String> exits = new LinkedBlockingQueue<>();
-        AtomicBoolean isResumed = new AtomicBoolean();
-        CpuScheduler.ScheduledThread suspended = startThread(account, self -> {
-            self.suspend();
-            exits.add("suspended");
-            isResumed.set(true);
-        });
-        startThread(account, self -> {
-            while (!isResumed.get()) {
+        Future<Boolean> busy = startThread("finance", self -> {
+            while (!isFinished.get()) {
                 self.passCheckpoint();
             }
-            exits.add("busy");
+            return true;
         });
-        startThread(account, _ -> {
-            suspended.resume();
-            exits.add("resumer");
+        Future<Boolean> wasResumed = startThread("finance", self -> {
+            AtomicBoolean isResumed = new AtomicBoolean();
+            var _ = startThread("finance", _ -> {
+                isResumed.set(true);
+                self.resume();
+                return true;
+            });
+            self.suspend();
+            isFinished.set(true);
+            return isResumed.get();
         });
 
-        assertThat(List.of(exits.take(), exits.take(), exits.take())).containsExactly("resumer", "suspended", "busy");
-    }
-
-    private static CpuScheduler.ScheduledThread startThread(
-            CpuScheduler.CpuAccount account, Consumer<CpuScheduler.ScheduledThread> body) {
-        AtomicReference<CpuScheduler.ScheduledThread> thread = new AtomicReference<>();
-        thread.set(account.createThread(() -> body.accept(thread.get())));
-        thread.get().start();
-        return thread.get();
+        assertThat(List.of(wasResumed.get(), busy.get())).containsOnly(true);
     }
 
     @Test
-    void excludesTimeWithoutComputationFromCpuTime() {
-        CompletableFuture<Long> cpuNanos = new CompletableFuture<>();
-        AtomicReference<CpuScheduler.ScheduledThread> thread = new AtomicReference<>();
-        thread.set(new CpuScheduler(1).openAccount("finance", 1, 0, 0).createThread(() -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
-            cpuNanos.complete(requireNonNull(thread.get()).getCpuNanos());
-        }));
-        requireNonNull(thread.get()).start();
+    void runsOtherTeamBesideStepWithoutCheckpoint() throws Exception {
+        occupyCore();
 
-        assertThat(cpuNanos.join()).isBetween(1L, Duration.ofMillis(200).toNanos());
+        assertThat(startThread("finance", _ -> isFinished.getAndSet(true)).get())
+                .isFalse();
+    }
+
+    @Test
+    void continuesSuccessorOfLockWithoutFreeCore() throws Exception {
+        ReentrantLock lock = new ReentrantLock();
+        Future<Boolean> wasFinished;
+        lock.lock();
+        try {
+            wasFinished = startThread("flood", _ -> {
+                lock.lock();
+                try {
+                    return isFinished.getAndSet(true);
+                } finally {
+                    lock.unlock();
+                }
+            });
+            while (!lock.hasQueuedThreads()) {
+                Thread.sleep(1);
+            }
+            occupyCore();
+        } finally {
+            lock.unlock();
+        }
+
+        assertThat(wasFinished.get()).isFalse();
+    }
+
+    @Test
+    void runsChildThreadWithoutCore() throws Exception {
+        Future<Boolean> parent = startThread("finance", _ -> {
+            Thread.startVirtualThread(() -> isFinished.set(true));
+            return spinUntilFinished();
+        });
+
+        assertThat(parent.get()).isTrue();
+    }
+
+    @Test
+    void lowersKernelPriorityOfHeavyTeamOnly() throws Exception {
+        int initialValue = readNiceValue();
+        Future<Integer> heavyValue = startThread("flood", self -> {
+            while (self.getRunningNanos() < HEAVY_NANOS) {
+                self.passCheckpoint();
+            }
+            self.passCheckpoint();
+            return readNiceValue();
+        });
+
+        assertThat(heavyValue.get())
+                .isEqualTo(Math.min(initialValue + Carrier.BACKGROUND_NICE_INCREMENT, MAX_NICE_VALUE));
+        assertThat(startThread("finance", _ -> readNiceValue()).get()).isEqualTo(initialValue);
+    }
+
+    @Test
+    void countsOnlyComputationAsCpuTime() throws Exception {
+        Process sleeper = new ProcessBuilder("sleep", "0.6").start();
+        Future<Long> cpuNanos = startThread("finance", self -> {
+            // A read from a pipe blocks the carrier too.
+            sleeper.getInputStream().readAllBytes();
+            return self.getCpuNanos();
+        });
+
+        assertThat(cpuNanos.get()).isBetween(1L, Duration.ofMillis(300).toNanos());
+    }
+
+    /** Returns once a thread of the team "flood" holds the core, which it keeps until {@link #isFinished} is set. */
+    private void occupyCore() throws InterruptedException {
+        CountDownLatch start = new CountDownLatch(1);
+        var _ = startThread("flood", _ -> {
+            start.countDown();
+            return spinUntilFinished();
+        });
+        start.await();
+    }
+
+    private boolean spinUntilFinished() {
+        while (!isFinished.get()) {
+            Thread.onSpinWait();
+        }
+        return true;
+    }
+
+    private <T> Future<T> startThread(String team, ThreadBody<T> body) {
+        WorkerGrant grant = new WorkerGrant(1, 1, 1, team, 48, 1, 0, 1, 0, false, 0, 0);
+        AtomicReference<ScheduledThread> thread = new AtomicReference<>();
+        FutureTask<T> result = new FutureTask<>(() -> body.run(requireNonNull(thread.get())));
+        thread.set(scheduler.openAccount(grant, 0, 1).createThread(result));
+        requireNonNull(thread.get()).start();
+        return result;
+    }
+
+    private static int readNiceValue() throws IOException {
+        String status = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(Splitter.on(' ')
+                .splitToList(status.substring(status.lastIndexOf(')') + 2))
+                .get(NICE_FIELD_INDEX));
     }
 }

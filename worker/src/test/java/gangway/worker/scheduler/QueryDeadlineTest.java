@@ -1,8 +1,6 @@
 package gangway.worker.scheduler;
 
 import static gangway.worker.scheduler.QueryDeadline.INITIAL_BUDGET_NANOS;
-import static gangway.worker.scheduler.QueryDeadline.MAX_BUDGET_NANOS;
-import static gangway.worker.scheduler.QueryDeadline.MAX_DELAY_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -12,8 +10,8 @@ class QueryDeadlineTest {
 
     @Test
     void runsQueriesOfEqualSizeInSequence() {
-        QueryDeadline first = startQuery(50 * MILLISECOND, 0);
-        QueryDeadline second = startQuery(50 * MILLISECOND, MILLISECOND);
+        QueryDeadline first = startQuery(50 * MILLISECOND, 0, 0);
+        QueryDeadline second = startQuery(50 * MILLISECOND, 0, MILLISECOND);
 
         first.chargeService(150 * MILLISECOND, 200 * MILLISECOND);
 
@@ -22,8 +20,8 @@ class QueryDeadlineTest {
 
     @Test
     void prefersSmallerQueryUntilItExceedsItsBudget() {
-        QueryDeadline large = startQuery(50 * MILLISECOND, 0);
-        QueryDeadline underestimated = startQuery(5 * MILLISECOND, 100 * MILLISECOND);
+        QueryDeadline large = startQuery(50 * MILLISECOND, 0, 0);
+        QueryDeadline underestimated = startQuery(5 * MILLISECOND, 0, 100 * MILLISECOND);
         assertThat(underestimated.getNanos()).isLessThan(large.getNanos());
 
         underestimated.chargeService(60 * MILLISECOND, 200 * MILLISECOND);
@@ -32,34 +30,32 @@ class QueryDeadlineTest {
     }
 
     @Test
-    void startsOverestimatedQueryBeforeRunningOnes() {
-        assertThat(new QueryDeadline(Long.MAX_VALUE, 0, MILLISECOND).getNanos())
-                .isLessThan(startQuery(5 * MILLISECOND, 0).getNanos());
+    void stopsTreatingQueryAsShortAtTwiceTheLimit() {
+        QueryDeadline underestimated = new QueryDeadline(0, MILLISECOND, 0, 0);
+        underestimated.chargeService(2 * MILLISECOND - 1, 0);
+        assertThat(underestimated.isShort()).isTrue();
+
+        underestimated.chargeService(1, 0);
+
+        assertThat(underestimated.isShort()).isFalse();
     }
 
     @Test
-    void boundsTimeForWhichLookupsOvertakeLongQuery() {
-        QueryDeadline longQuery = startQuery(Long.MAX_VALUE, 0);
-        longQuery.chargeService(MAX_BUDGET_NANOS, 0);
-
-        assertThat(longQuery.getNanos())
-                .isGreaterThan(new QueryDeadline(0, 0, 3 * MAX_DELAY_NANOS - 1).getNanos())
-                .isLessThan(new QueryDeadline(0, 0, 3 * MAX_DELAY_NANOS + 1).getNanos());
+    void startsOverestimatedQueryBeforeRunningOnes() {
+        assertThat(new QueryDeadline(Long.MAX_VALUE, MILLISECOND, 0, MILLISECOND).getNanos())
+                .isLessThan(startQuery(5 * MILLISECOND, 0, 0).getNanos());
     }
 
     @Test
     void prefersQueryThatWaitedForAdmissionButNotOverNewLookup() {
-        QueryDeadline waited = new QueryDeadline(50 * MILLISECOND, Long.MAX_VALUE, 0);
-        waited.chargeService(INITIAL_BUDGET_NANOS, 0);
-
-        assertThat(waited.getNanos())
-                .isLessThan(startQuery(5 * MILLISECOND, 0).getNanos())
-                .isGreaterThan(new QueryDeadline(0, 0, 0).getNanos());
+        assertThat(startQuery(50 * MILLISECOND, 3_600_000 * MILLISECOND, 0).getNanos())
+                .isLessThan(startQuery(5 * MILLISECOND, 0, 0).getNanos())
+                .isGreaterThan(new QueryDeadline(0, MILLISECOND, 0, 0).getNanos());
     }
 
-    /** Returns a query that has used its initial budget. */
-    private static QueryDeadline startQuery(long estimatedNanos, long nowNanos) {
-        QueryDeadline deadline = new QueryDeadline(estimatedNanos, 0, nowNanos);
+    /** Returns a long query that has used its initial budget. */
+    private static QueryDeadline startQuery(long estimatedNanos, long waitNanos, long nowNanos) {
+        QueryDeadline deadline = new QueryDeadline(estimatedNanos, MILLISECOND, waitNanos, nowNanos);
         deadline.chargeService(INITIAL_BUDGET_NANOS, nowNanos);
         return deadline;
     }

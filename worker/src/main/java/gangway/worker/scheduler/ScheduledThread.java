@@ -1,0 +1,146 @@
+package gangway.worker.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A virtual thread that runs only while it holds a core, which it releases whenever it blocks. Other threads may call
+ * only {@link #start} and {@link #resume}.
+ */
+public final class ScheduledThread {
+    /** A call that waits for another thread or node. */
+    public interface BlockingCall<E extends Exception> {
+        void run() throws E;
+    }
+
+    private static final long TIME_SLICE_NANOS = 2_000_000;
+
+    /** The continuous work after which a query may gain a thread. */
+    private static final long GROWTH_INTERVAL_NANOS = 250_000;
+
+    final CpuAccount account;
+
+    /** Guarded by the scheduler's lock. */
+    boolean holdsCore;
+
+    /** Whether the thread became runnable again before its slice had ended. Guarded by the scheduler's lock. */
+    boolean isResubmitted;
+
+    private final CpuScheduler scheduler;
+    private final Thread thread;
+    private final AtomicBoolean isResumePending = new AtomicBoolean();
+    private @Nullable Runnable continuation;
+    private @Nullable Carrier carrier;
+    private boolean isAtSchedulingPoint = true;
+    private long sliceStartNanos;
+    private long sliceEndNanos;
+    private long nextGrowthAtNanos;
+    private long cpuNanos;
+    private long runningNanos;
+
+    ScheduledThread(CpuScheduler scheduler, CpuAccount account, Runnable body) {
+        this.scheduler = scheduler;
+        this.account = account;
+        thread = VirtualThreads.createThread(this::submitContinuation, () -> {
+            isAtSchedulingPoint = false;
+            body.run();
+        });
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /**
+     * Offers the core to other threads if the time slice has ended, or if a foreground thread has taken it.
+     *
+     * @return whether one more thread of this query would get a core: one is available, or the query is still first in
+     *     order after a whole slice. It is true at most once per {@link #GROWTH_INTERVAL_NANOS} of continuous work.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields returns to its own scheduler.
+    public boolean passCheckpoint() {
+        long nowNanos = System.nanoTime();
+        boolean isBackground = requireNonNull(carrier).isBackground;
+        int availableCoreCount = scheduler.countAvailableCores(isBackground);
+        if (nowNanos - sliceEndNanos >= 0 || (isBackground && availableCoreCount < 0)) {
+            isAtSchedulingPoint = true;
+            Thread.yield();
+            isAtSchedulingPoint = false;
+            return availableCoreCount >= 0 && sliceStartNanos - nowNanos < GROWTH_INTERVAL_NANOS;
+        }
+        if (nowNanos - nextGrowthAtNanos < 0) {
+            return false;
+        }
+        nextGrowthAtNanos = nowNanos + GROWTH_INTERVAL_NANOS;
+        return availableCoreCount > 0;
+    }
+
+    /** Waits for {@link #resume}. Returns at once if that was called since the last suspension. */
+    public void suspend() {
+        isAtSchedulingPoint = true;
+        while (!isResumePending.getAndSet(false)) {
+            LockSupport.park(this);
+        }
+        isAtSchedulingPoint = false;
+    }
+
+    public void resume() {
+        if (!isResumePending.getAndSet(true)) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Runs {@code call}, after whose wait the thread needs its turn again. */
+    public <E extends Exception> void runBlocking(BlockingCall<E> call) throws E {
+        isAtSchedulingPoint = true;
+        try {
+            call.run();
+        } finally {
+            isAtSchedulingPoint = false;
+        }
+    }
+
+    public long getCpuNanos() {
+        return cpuNanos + requireNonNull(carrier).readSliceCpuNanos(System.nanoTime());
+    }
+
+    /** Returns the time for which the thread has held a core. Unlike {@link #getCpuNanos}, it needs no system call. */
+    public long getRunningNanos() {
+        return runningNanos + System.nanoTime() - sliceStartNanos;
+    }
+
+    /** Returns false if the thread has stopped at a contended lock, where others may be queued behind it. */
+    boolean isAtSchedulingPoint() {
+        return isAtSchedulingPoint;
+    }
+
+    /** Runs the thread on the calling carrier until it blocks, yields or exits. */
+    void runSlice(Carrier caller, long nowNanos) {
+        carrier = caller;
+        sliceStartNanos = nowNanos;
+        // A thread that continues out of turn, in order to take a lock, does so only until its next checkpoint.
+        sliceEndNanos = nowNanos + (isAtSchedulingPoint ? TIME_SLICE_NANOS : 0);
+        nextGrowthAtNanos = nowNanos + GROWTH_INTERVAL_NANOS;
+        requireNonNull(continuation).run();
+    }
+
+    void chargeSlice(Slice slice) {
+        cpuNanos += slice.cpuNanos();
+        runningNanos += slice.elapsedNanos();
+    }
+
+    private void submitContinuation(Runnable task) {
+        if (continuation == null) {
+            continuation = task;
+        }
+        if (task.equals(continuation)) {
+            scheduler.submitThread(this);
+        } else {
+            // It belongs to a virtual thread that this one has created.
+            VirtualThreads.DEFAULT_EXECUTOR.execute(task);
+        }
+    }
+}
