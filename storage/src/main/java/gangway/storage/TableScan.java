@@ -19,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
  * for all of the group's rows. When no row group is left, cursors share the morsels of the unfinished ones.
  */
 public final class TableScan {
-    private static final int BLOCKS_PER_MORSEL = 4;
+    private static final int MORSELS_PER_ROW_GROUP = 16;
 
     /** The blocks of a row group that no cursor has taken yet. */
     static final class PendingRowGroup {
@@ -104,8 +104,9 @@ public final class TableScan {
     @Nullable
     Morsel takeMorsel(PendingRowGroup pending) {
         int blockCount = pending.rowGroup.getBlockCount();
-        int start = pending.takenBlockCount.getAndAdd(BLOCKS_PER_MORSEL);
-        int end = Math.min(start + BLOCKS_PER_MORSEL, blockCount);
+        int morselBlockCount = Math.ceilDiv(blockCount, MORSELS_PER_ROW_GROUP);
+        int start = pending.takenBlockCount.getAndAdd(morselBlockCount);
+        int end = Math.min(start + morselBlockCount, blockCount);
         if (start >= end) {
             return null;
         }

@@ -99,4 +99,22 @@ public final class CopyLoops {
             targetOffsets[index + 1] = end;
         }
     }
+
+    /** Copies the bytes from {@code starts[i]} up to {@code ends[i]} to row {@code i} of a target that has {@link #PADDING_BYTES} to spare. */
+    public static void concatenateRanges(
+            byte[] source, int[] starts, int[] ends, int count, byte[] target, int[] targetOffsets) {
+        int maxLength = Lanes.getLoopBound(BYTES.length());
+        int end = 0;
+        for (int index = 0; index < count; index++) {
+            int start = starts[index];
+            int length = ends[index] - start;
+            if (length < maxLength && start <= source.length - BYTES.length()) {
+                ByteVector.fromArray(BYTES, source, start).intoArray(target, end);
+            } else {
+                System.arraycopy(source, start, target, end, length);
+            }
+            end += length;
+            targetOffsets[index + 1] = end;
+        }
+    }
 }

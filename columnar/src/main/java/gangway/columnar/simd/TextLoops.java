@@ -83,4 +83,16 @@ public final class TextLoops {
         }
         return signBits == 0;
     }
+
+    public static boolean isAscii(byte[] bytes, int start, int end) {
+        long signBits = 0;
+        int offset = start;
+        for (int bound = start + Lanes.getWordLoopBound(end - start); offset < bound; offset += BYTES.length()) {
+            signBits |= ByteVector.fromArray(BYTES, bytes, offset).lt((byte) 0).toLong();
+        }
+        for (; offset < end; offset++) {
+            signBits |= bytes[offset] >> 7;
+        }
+        return signBits == 0;
+    }
 }

@@ -1,18 +1,14 @@
 package gangway.expression.kernel;
 
-import com.google.common.base.Suppliers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
-import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.expression.pattern.LikePattern;
-import gangway.expression.pattern.Regex;
 import gangway.expression.text.CaseConverter;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
 import java.util.Arrays;
-import java.util.function.Supplier;
 
 /** String kernels that work on UTF-8 bytes without decoding them. */
 public final class TextKernels {
@@ -30,42 +26,6 @@ public final class TextKernels {
                                     : arguments[0]),
                     rowCount,
                     results);
-            return new LongVector(results, nulls);
-        };
-    }
-
-    /** Runs the automaton only on the rows that contain a string which every match has. The regex is compiled for the first row. */
-    public static Kernel createRegexMatch(Supplier<Regex> compiler, Row row) {
-        Supplier<Regex> compiled = Suppliers.memoize(compiler::get);
-        TextFlattener flattener = new TextFlattener(row);
-        CaseConverter converter = CaseConverter.createToLower();
-        RowSelection selection = new RowSelection();
-        KernelBuffers buffers = new KernelBuffers();
-        return (arguments, rowCount, nulls) -> {
-            long[] results = buffers.getLongs(rowCount);
-            selection.selectAll(rowCount);
-            if (nulls != null) {
-                selection.retainFlags(nulls, false);
-            }
-            if (selection.getCount() == 0) {
-                return new LongVector(results, nulls);
-            }
-            Regex regex = compiled.get();
-            if (!regex.getPrefilters().isEmpty()) {
-                TextVector text = flattener.flattenRows(arguments[0], rowCount, nulls);
-                TextRows rows = TextRows.of(regex.ignoresCase() ? converter.convertRows(text, rowCount) : text);
-                for (LikePattern prefilter : regex.getPrefilters()) {
-                    prefilter.markMatches(rows, rowCount, results);
-                    selection.markBetween(results, 1, 1);
-                }
-                selection.retainMarked();
-            }
-            row.setVectors(arguments);
-            int[] candidates = selection.getRows();
-            for (int index = 0; index < selection.getCount(); index++) {
-                row.selectRow(candidates[index]);
-                results[candidates[index]] = regex.hasMatch(row.getUtf8(0)) ? 1 : 0;
-            }
             return new LongVector(results, nulls);
         };
     }

@@ -87,7 +87,8 @@ public final class FunctionDefinition {
                     "set-returning function %s in this context".formatted(signature.name()));
         }
         if (unboxedKernelFactory != null) {
-            return unboxedKernelFactory.apply(new Row(call.arguments(), context));
+            Kernel general = unboxedKernelFactory.apply(new Row(call.arguments(), context));
+            return kernelFactory == null ? general : kernelFactory.createKernel(call, context, general);
         }
         RowFunction finite = requireNonNull(function, signature.id());
         Kernel boxed = new BoxedKernel(

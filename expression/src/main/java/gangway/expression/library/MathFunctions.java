@@ -8,6 +8,7 @@ import gangway.columnar.Values;
 import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.ArithmeticOperator;
+import gangway.expression.kernel.BucketKernel;
 import gangway.expression.kernel.CachingKernel;
 import gangway.expression.kernel.DoubleKernels;
 import gangway.expression.kernel.Row;
@@ -89,15 +90,16 @@ final class MathFunctions {
                     (long) (row.getInt(3) * ((row.getDouble(0) / 2 - low / 2) / (high / 2 - low / 2))));
         });
         library.define(
-                "width_bucket(numeric,numeric,numeric,int4) int4",
-                row -> findBucket(
-                        row,
-                        () -> Numerics.divideToInteger(
-                                        row.getNumeric(0)
-                                                .subtract(row.getNumeric(1))
-                                                .multiply(BigDecimal.valueOf(row.getLong(3))),
-                                        row.getNumeric(2).subtract(row.getNumeric(1)))
-                                .longValue()));
+                        "width_bucket(numeric,numeric,numeric,int4) int4",
+                        row -> findBucket(
+                                row,
+                                () -> Numerics.divideToInteger(
+                                                row.getNumeric(0)
+                                                        .subtract(row.getNumeric(1))
+                                                        .multiply(BigDecimal.valueOf(row.getLong(3))),
+                                                row.getNumeric(2).subtract(row.getNumeric(1)))
+                                        .longValue()))
+                .setKernel((call, _, boxed) -> BucketKernel.createKernel(call, boxed));
     }
 
     private static void defineFloatPowers(FunctionLibrary library) {

@@ -4,8 +4,8 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression.Call;
+import gangway.expression.kernel.RegexMatchKernel;
 import gangway.expression.kernel.Row;
-import gangway.expression.kernel.TextKernels;
 import gangway.expression.pattern.Regex;
 import gangway.expression.pattern.SimilarPatterns;
 import gangway.expression.text.OutputBuffer;
@@ -52,7 +52,7 @@ final class RegexFunctions {
         });
         library.define("regexp_matches(text,text,text?) text[]", row -> {
                     String options = row.getText(2, "");
-                    Regex regex = startSearch(row, options.replace("g", ""), 1);
+                    Regex regex = startSearch(row, getRepeatableRegex(row, options), 1);
                     return Stream.iterate(regex, Regex::findNextMatch, UnaryOperator.identity())
                             .limit(options.contains("g") ? Long.MAX_VALUE : 1)
                             .map(Regex::getCaptures)
@@ -98,7 +98,7 @@ final class RegexFunctions {
                             call.arguments().size() == 2 ? defaultOptions : FunctionLibrary.findConstant(call, 2);
                     return FunctionLibrary.findConstant(call, 1) instanceof String pattern
                                     && letters instanceof String options
-                            ? TextKernels.createRegexMatch(
+                            ? new RegexMatchKernel(
                                     () -> new Regex(pattern, options), new Row(call.arguments(), context))
                             : boxed;
                 });
@@ -108,9 +108,18 @@ final class RegexFunctions {
         return row.getCompiled(row.getText(1), options, Regex::new);
     }
 
+    /** Like {@link #getRegex}, for a function that accepts the option {@code g}. */
+    private static Regex getRepeatableRegex(Row row, String options) {
+        return row.getCompiled(
+                row.getText(1), options, (pattern, letters) -> new Regex(pattern, letters.replace("g", "")));
+    }
+
     private static Regex startSearch(Row row, String options, int startPosition) {
+        return startSearch(row, getRegex(row, options), startPosition);
+    }
+
+    private static Regex startSearch(Row row, Regex regex, int startPosition) {
         Utf8Slice text = row.getUtf8(0);
-        Regex regex = getRegex(row, options);
         int skippedCount = requireAtLeast("start", startPosition, 1) - 1;
         boolean isPastEnd = skippedCount > 0 && skippedCount > text.countCodePoints();
         regex.startSearch(
@@ -164,7 +173,7 @@ final class RegexFunctions {
 
     private static void replaceMatches(Row row, String options, int startPosition, OutputBuffer output) {
         int occurrence = requireAtLeast("n", row.getInt(4, options.contains("g") ? 0 : 1), 0);
-        Regex regex = startSearch(row, options.replace("g", ""), startPosition);
+        Regex regex = startSearch(row, getRepeatableRegex(row, options), startPosition);
         Utf8Slice text = row.getUtf8(0);
         Utf8Slice replacement = row.getUtf8(2);
         int outputStart = output.getLength();

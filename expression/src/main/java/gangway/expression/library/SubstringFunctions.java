@@ -1,11 +1,18 @@
 package gangway.expression.library;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.Checkpoints;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression.Call;
+import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.SubstringKernel;
+import gangway.expression.kernel.TextKernels;
 import gangway.expression.kernel.UnboxedSet;
+import gangway.expression.pattern.LikePattern;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
@@ -26,26 +33,34 @@ final class SubstringFunctions {
         });
         library.defineAlias("position", "strpos");
         library.defineUnboxedLong("starts_with(text,text) bool", row -> {
-            Utf8Slice text = row.getUtf8(0);
-            return text.hasTextAt(row.getUtf8(1), text.getStart()) ? 1 : 0;
-        });
+                    Utf8Slice text = row.getUtf8(0);
+                    return text.hasTextAt(row.getUtf8(1), text.getStart()) ? 1 : 0;
+                })
+                .setKernel((call, context, general) -> FunctionLibrary.findConstant(call, 1) instanceof String prefix
+                        ? TextKernels.createLike(
+                                new LikePattern(LikePattern.escapeText(prefix) + "%"),
+                                new Row(call.arguments(), context))
+                        : general);
         library.defineAlias("^@", "starts_with");
         library.defineUnboxedText("substring(text,int4,int4?) text", (row, output) -> {
-            long start = row.getLong(1) - 1;
-            long end = row.getCount() == 2 ? Long.MAX_VALUE : start + checkLength(row.getLong(2));
-            row.getUtf8(0).writeCodePoints(start, end, output);
-        });
+                    long start = row.getLong(1) - 1;
+                    long end = row.getCount() == 2 ? Long.MAX_VALUE : start + checkLength(row.getLong(2));
+                    row.getUtf8(0).writeCodePoints(start, end, output);
+                })
+                .setKernel(SubstringFunctions::createSubstringKernel);
         library.defineAlias("substr", "substring");
         library.defineUnboxedText("left(text,int4) text", (row, output) -> {
-            Utf8Slice text = row.getUtf8(0);
-            long count = row.getLong(1);
-            text.writeCodePoints(0, count < 0 ? text.countCodePoints() + count : count, output);
-        });
+                    Utf8Slice text = row.getUtf8(0);
+                    long count = row.getLong(1);
+                    text.writeCodePoints(0, count < 0 ? text.countCodePoints() + count : count, output);
+                })
+                .setKernel(SubstringFunctions::createSubstringKernel);
         library.defineUnboxedText("right(text,int4) text", (row, output) -> {
-            Utf8Slice text = row.getUtf8(0);
-            long count = row.getLong(1);
-            text.writeCodePoints(count < 0 ? -count : text.countCodePoints() - count, Long.MAX_VALUE, output);
-        });
+                    Utf8Slice text = row.getUtf8(0);
+                    long count = row.getLong(1);
+                    text.writeCodePoints(count < 0 ? -count : text.countCodePoints() - count, Long.MAX_VALUE, output);
+                })
+                .setKernel(SubstringFunctions::createSubstringKernel);
         library.defineUnboxedText("overlay(text,text,int4,int4?) text", (row, output) -> {
             long start = checkLength(row.getLong(2) - 1);
             long count = row.getCount() == 3 ? row.getUtf8(1).countCodePoints() : row.getLong(3);
@@ -104,6 +119,27 @@ final class SubstringFunctions {
             start = end + delimiter.getByteCount();
             end = findPartEnd(text, delimiter, start);
         }
+    }
+
+    private static Kernel createSubstringKernel(Call call, EvaluationContext context, Kernel general) {
+        Object lengthArgument =
+                call.arguments().size() == 2 ? Long.valueOf(1L << Integer.SIZE) : FunctionLibrary.findConstant(call, 2);
+        if (!(FunctionLibrary.findConstant(call, 1) instanceof Long position && lengthArgument instanceof Long length)
+                || position == 0
+                || length < 0) {
+            return general;
+        }
+        Row row = new Row(call.arguments(), context);
+        return switch (call.getName()) {
+            case "left" -> new SubstringKernel(0, position.intValue(), row, general);
+            case "right" -> new SubstringKernel(Ints.saturatedCast(-position), Integer.MAX_VALUE, row, general);
+            default ->
+                new SubstringKernel(
+                        Math.clamp(position - 1, 0, Integer.MAX_VALUE),
+                        Math.clamp(position - 1 + length, 0, Integer.MAX_VALUE),
+                        row,
+                        general);
+        };
     }
 
     private static long checkLength(long length) {

@@ -55,6 +55,9 @@ final class Automaton {
         final @Nullable State[] asciiSuccessors = new State[ASCII_SIZE];
         final Map<Integer, State> otherSuccessors = new HashMap<>();
 
+        /** Set by {@link #discardStates}, which can happen during a scan. */
+        boolean isDiscarded;
+
         State(Closure closure, int index, @Nullable Check pendingCheck) {
             this.index = index;
             this.closure = closure;
@@ -135,6 +138,12 @@ final class Automaton {
             position = isComplete
                     ? scanTable(bytes, origin, position, limit - step, step)
                     : searchTable(bytes, position, limit - step, step);
+            if (!isComplete
+                    && position != limit - step
+                    && transitions[currentRow + (bytes[position + (step >> 1)] & 0xFF)] != UNKNOWN) {
+                end = position + step;
+                break;
+            }
             int codePoint = text.getCodePointAt(isForward ? position : Utf8Text.findPreviousCodePoint(bytes, position));
             for (int count = Utf8Text.getEncodedLength(codePoint); count > 0; count--) {
                 position += step;
@@ -202,7 +211,7 @@ final class Automaton {
             while (state.pendingCheck != null && state.pendingCheck.predicate() instanceof RegexNode.TextBoundary) {
                 state = getSuccessor(state, 0);
             }
-            if (state.pendingCheck == null && !state.isDead && isCurrent(source) && isCurrent(state)) {
+            if (state.pendingCheck == null && !state.isDead && !source.isDiscarded && !state.isDiscarded) {
                 transitions[source.index * ROW_LENGTH + codePoint] =
                         state.index * ROW_LENGTH + (state.isAccepting ? ACCEPTING_BIT : 0);
             }
@@ -217,16 +226,11 @@ final class Automaton {
             cache.countSteps(1);
             state = getSuccessor(state, state.pendingCheck.predicate().holdsAt(text, position) ? 1 : 0);
         }
-        return isCurrent(state) ? state : internState(state.closure);
-    }
-
-    /** Returns false for a state from before the last {@link #discardStates}, which can happen during a scan. */
-    private boolean isCurrent(State state) {
-        return state.index < statesByIndex.size()
-                && statesByIndex.get(state.index).equals(state);
+        return state.isDiscarded ? internState(state.closure) : state;
     }
 
     void discardStates() {
+        statesByIndex.forEach(state -> state.isDiscarded = true);
         statesByIndex.clear();
         transitions = new int[0];
         states.clear();

@@ -119,8 +119,13 @@ final class CaptureCompiler {
             int partStart = start;
             for (int index = 0; index < capturingCount; index++) {
                 Part part = parts.get(index);
-                IntPredicate tailStarts = tails.get(index).get().findAllEnds(text, end, partStart);
-                int partEnd = heads.get(index).get().findEnd(text, partStart, end, part.preference(), tailStarts);
+                int partEnd = end;
+                if (part.preference() == Preference.NONE) { // It has a fixed length.
+                    partEnd = heads.get(index).get().findEnd(text, partStart, end, Preference.SHORTEST);
+                } else if (index < parts.size() - 1) {
+                    IntPredicate tailStarts = tails.get(index).get().findAllEnds(text, end, partStart);
+                    partEnd = heads.get(index).get().findEnd(text, partStart, end, part.preference(), tailStarts);
+                }
                 part.findCaptures(text, partStart, partEnd, groups);
                 partStart = partEnd;
             }

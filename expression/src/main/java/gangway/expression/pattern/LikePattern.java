@@ -118,6 +118,11 @@ public final class LikePattern {
         return longest;
     }
 
+    /** Returns the pattern that matches only {@code text}. */
+    public static String escapeText(String text) {
+        return text.replace("\\", "\\\\").replace("%", "\\%").replace("_", "\\_");
+    }
+
     /** Rewrites a pattern whose escape character is {@code escape}, or none if empty, to use a backslash. */
     public static String normalizeEscapes(String pattern, String escape) {
         int escapeCodePoint = getEscapeCodePoint(escape);

@@ -6,14 +6,17 @@ import java.util.Arrays;
 
 /**
  * Finds the rows of a batch that contain a literal. It marks the positions at which the literal does not begin in one bitmap for all
- * rows, and counts those of each row, so that no branch depends on where the matches are. Not thread-safe.
+ * rows. If few remain it locates their rows, and otherwise it counts those of each row without a branch. Not thread-safe.
  */
 final class LiteralSearch {
     private static final int BYTES_PER_PASS = 4;
     private static final int MAX_PASS_COUNT = 4;
 
-    /** Another pass over all rows costs about as much as matching one row in this many. */
-    private static final int ROWS_PER_CANDIDATE = 12;
+    /** Matching one row costs about as much as another pass over this many words of the bitmap. */
+    private static final int WORDS_PER_VERIFIED_ROW = 16;
+
+    /** Finding the row of one candidate costs about as much as counting the candidates of this many rows. */
+    private static final int ROWS_PER_LOCATED_CANDIDATE = 5;
 
     private final byte[] literal;
     private long[] mismatches = {};
@@ -31,10 +34,11 @@ final class LiteralSearch {
         int byteCount = offsets[rowCount] - start;
         int wordCount = byteCount / Long.SIZE + 1;
         mismatches = Buffers.ensureCapacity(mismatches, wordCount);
-        candidateCounts = Buffers.ensureCapacity(candidateCounts, wordCount);
+
         Arrays.fill(mismatches, 0, wordCount, 0);
         int passCount = Math.ceilDiv(literal.length, BYTES_PER_PASS);
         int passIndex = 0;
+        long candidateCount;
         do {
             TextLoops.markMismatches(
                     bytes,
@@ -43,9 +47,14 @@ final class LiteralSearch {
                     literal,
                     chooseIndexes(passIndex++, passCount),
                     mismatches);
-        } while (countCandidates(wordCount) > rowCount / ROWS_PER_CANDIDATE
+            candidateCount = countClearBits(mismatches, wordCount);
+        } while (candidateCount > wordCount / WORDS_PER_VERIFIED_ROW + Long.SIZE
                 && passIndex < Math.min(passCount, MAX_PASS_COUNT));
-        markRows(offsets, rowCount, results);
+        if (candidateCount < rowCount / ROWS_PER_LOCATED_CANDIDATE) {
+            locateCandidates(offsets, rowCount, wordCount, results);
+        } else {
+            countRowCandidates(offsets, rowCount, wordCount, results);
+        }
         return passIndex == passCount;
     }
 
@@ -58,16 +67,38 @@ final class LiteralSearch {
         return indexes;
     }
 
-    private int countCandidates(int wordCount) {
-        int count = 0;
+    private static long countClearBits(long[] words, int wordCount) {
+        long count = 0;
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            candidateCounts[wordIndex] = count;
-            count += Long.bitCount(~mismatches[wordIndex]);
+            count += Long.bitCount(~words[wordIndex]);
         }
         return count;
     }
 
-    private void markRows(int[] offsets, int rowCount, long[] results) {
+    private void locateCandidates(int[] offsets, int rowCount, int wordCount, long[] results) {
+        Arrays.fill(results, 0, rowCount, 0);
+        int lastPosition = offsets[rowCount] - literal.length;
+        int rowIndex = 0;
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            for (long word = ~mismatches[wordIndex]; word != 0; word &= word - 1) {
+                int position = offsets[0] + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                if (position > lastPosition) {
+                    return;
+                }
+                while (offsets[rowIndex + 1] <= position) {
+                    rowIndex++;
+                }
+                results[rowIndex] |= position + literal.length <= offsets[rowIndex + 1] ? 1 : 0;
+            }
+        }
+    }
+
+    private void countRowCandidates(int[] offsets, int rowCount, int wordCount, long[] results) {
+        candidateCounts = Buffers.ensureCapacity(candidateCounts, wordCount);
+        for (int wordIndex = 0, count = 0; wordIndex < wordCount; wordIndex++) {
+            candidateCounts[wordIndex] = count;
+            count += Long.bitCount(~mismatches[wordIndex]);
+        }
         int start = offsets[0];
         int endShift = start + literal.length - 1;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

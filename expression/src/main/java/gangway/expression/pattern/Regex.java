@@ -21,7 +21,10 @@ public final class Regex {
     private final boolean ignoresCase;
     private final boolean isAnchored;
     private final List<LikePattern> prefilters;
-    private final Utf8Slice leadingLiteral;
+    /** The start of every match, and that of its part without optional ends. Each may be empty. */
+    private final Utf8Slice matchPrefix;
+
+    private final Utf8Slice requiredPrefix;
     private final CaptureCompiler.Part root;
     private final Supplier<Automaton> searchAutomaton;
     private final Supplier<Automaton> startAutomaton;
@@ -30,7 +33,9 @@ public final class Regex {
     private final int[] groupEnds;
     private final CaptureCompiler.GroupConsumer groupRecorder;
     private Utf8Slice text = new Utf8Slice();
-    private IntPredicate matchStarts = _ -> false;
+    /** Null until one position that was tried has had no match. */
+    private @Nullable IntPredicate matchStarts;
+
     private int nextStart;
     private boolean hasCaptures;
 
@@ -55,7 +60,8 @@ public final class Regex {
         prefilters = isAnchored ? List.of() : RequiredLiterals.createPrefilters(pattern);
         root = new CaptureCompiler(automata).compileNode(new RegexNode.Group(pattern, 0));
         Sequence required = RequiredLiterals.removeOptionalEnds(pattern);
-        leadingLiteral = Utf8Slice.of(ignoresCase ? "" : RequiredLiterals.findLeadingLiteral(required));
+        matchPrefix = Utf8Slice.of(ignoresCase ? "" : RequiredLiterals.findLeadingLiteral(pattern));
+        requiredPrefix = Utf8Slice.of(ignoresCase ? "" : RequiredLiterals.findLeadingLiteral(required));
         searchAutomaton =
                 automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, required)), Direction.FORWARD);
         startAutomaton = automata.compileLazily(new Sequence(List.of(pattern, RegexNode.ANY_TEXT)), Direction.BACKWARD);
@@ -80,28 +86,41 @@ public final class Regex {
         if (isAnchored) {
             return endAutomaton.matchesFrom(searchedText, searchedText.getStart());
         }
-        int origin = searchedText.findText(leadingLiteral, searchedText.getStart());
+        int origin = searchedText.findText(requiredPrefix, searchedText.getStart());
         return origin >= 0 && searchAutomaton.get().matchesFrom(searchedText, origin);
     }
 
     /** Starts a search from the byte offset {@code start}. {@code newText} must not change during it. */
     public void startSearch(Utf8Slice newText, int start) {
         text = newText;
-        nextStart = passesPrefilters() ? start : text.getEnd() + 1;
-        if (!isAnchored && nextStart <= text.getEnd()) {
-            matchStarts = startAutomaton.get().findAllEnds(text, text.getEnd(), start);
-        }
+        nextStart = matchPrefix.getByteCount() > 0 || passesPrefilters() ? start : text.getEnd() + 1;
+        matchStarts = null;
     }
 
     /** Moves to the next non-overlapping match, or returns false if there is none. */
     public boolean findNextMatch() {
-        int start = nextStart;
-        while (!isAnchored && start <= text.getEnd() && !matchStarts.test(start)) {
-            start++;
-        }
-        if (start > (isAnchored ? text.getStart() : text.getEnd())) {
+        if (nextStart > (isAnchored ? text.getStart() : text.getEnd())) {
             return false;
         }
+        if (isAnchored) {
+            return matchAt(nextStart);
+        }
+        int start = nextStart;
+        if (matchStarts == null) {
+            start = text.findText(matchPrefix, start);
+            if (start < 0 || (matchPrefix.getByteCount() > 0 && matchAt(start))) {
+                return start >= 0;
+            }
+            // Trying each further position could take quadratic time.
+            matchStarts = startAutomaton.get().findAllEnds(text, text.getEnd(), start);
+        }
+        while (start <= text.getEnd() && !matchStarts.test(start)) {
+            start++;
+        }
+        return start <= text.getEnd() && matchAt(start);
+    }
+
+    private boolean matchAt(int start) {
         groupRecorder.acceptGroup(0, start, endAutomaton.findEnd(text, start, text.getEnd(), root.preference()));
         nextStart = Math.max(groupEnds[0], start + 1);
         hasCaptures = false;

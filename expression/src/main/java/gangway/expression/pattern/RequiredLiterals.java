@@ -24,14 +24,13 @@ final class RequiredLiterals {
         return literals.contains("")
                 ? ImmutableList.of()
                 : literals.stream()
-                        .map(literal -> new LikePattern("%" + literal.replaceAll("[%_\\\\]", "\\\\$0") + "%"))
+                        .map(literal -> new LikePattern("%" + LikePattern.escapeText(literal) + "%"))
                         .toList();
     }
 
     /** Returns a pattern that has a match in the same texts, without the leading and trailing items that can match nothing. */
     static Sequence removeOptionalEnds(RegexNode pattern) {
-        List<RegexNode> items =
-                new ArrayList<>(pattern instanceof Sequence sequence ? sequence.items() : List.of(pattern));
+        List<RegexNode> items = new ArrayList<>(getItems(pattern));
         for (List<RegexNode> view : List.of(items, items.reversed())) {
             while (!view.isEmpty() && view.getLast() instanceof Repetition repetition && repetition.minCount() == 0) {
                 view.removeLast();
@@ -41,15 +40,19 @@ final class RequiredLiterals {
     }
 
     /** Returns the characters with which every match starts. */
-    static String findLeadingLiteral(Sequence pattern) {
+    static String findLeadingLiteral(RegexNode pattern) {
         StringBuilder literal = new StringBuilder();
-        for (RegexNode item : pattern.items()) {
+        for (RegexNode item : getItems(pattern)) {
             if (!(item instanceof CharacterSet set) || set.literal() == CharacterSet.NO_LITERAL) {
                 break;
             }
             literal.appendCodePoint(set.literal());
         }
         return literal.toString();
+    }
+
+    private static List<RegexNode> getItems(RegexNode pattern) {
+        return pattern instanceof Sequence sequence ? sequence.items() : List.of(pattern);
     }
 
     private static List<String> findLiterals(RegexNode node) {

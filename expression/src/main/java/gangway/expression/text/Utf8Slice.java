@@ -3,9 +3,9 @@ package gangway.expression.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.columnar.ByteWords;
 import gangway.columnar.simd.ByteMasks;
 import gangway.expression.Checkpoints;
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /** A reusable view of one well-formed UTF-8 string. All offsets index {@link #getBytes}. Not thread-safe. */
@@ -83,8 +83,7 @@ public final class Utf8Slice {
 
     public boolean hasTextAt(Utf8Slice target, int offset) {
         int length = target.getByteCount();
-        return length <= end - offset
-                && Arrays.equals(bytes, offset, offset + length, target.bytes, target.start, target.end);
+        return length <= end - offset && ByteWords.areRangesEqual(bytes, offset, target.bytes, target.start, length);
     }
 
     /** Returns whether this string contains the code point that starts at {@code sourceOffset} of {@code source}. */

@@ -22,11 +22,14 @@ record PowerEstimate(DD value, double maxError) {
     private static final double MAX_EXPONENT = 64;
     private static final DD LN_2 = DD.from(BigDecimalMath.log(BigDecimal.TWO, new MathContext(MAX_SCALE)));
 
-    /** {@link #FRACTIONAL_POWERS} has 2^(i / STEP_COUNT), which leaves a series whose argument is below 0.011. */
-    private static final int STEP_COUNT = 32;
+    /** {@link #FRACTIONAL_POWERS} has 2^(i / STEP_COUNT), which leaves a series whose argument is below 0.0007. */
+    private static final int STEP_COUNT = 512;
+
+    /** The later terms of the series are below 10^-14, so doubles suffice for them. */
+    private static final int PRECISE_TERM_COUNT = 4;
 
     private static final DD[] FRACTIONAL_POWERS = new DD[STEP_COUNT];
-    private static final DD[] INVERSE_FACTORIALS = new DD[12];
+    private static final DD[] INVERSE_FACTORIALS = new DD[9];
     private static final DD[] POWERS_OF_TEN = new DD[MAX_SCALE + 1];
     private static final PowerEstimate UNKNOWN = new PowerEstimate(DD.ONE, Double.POSITIVE_INFINITY);
 
@@ -71,8 +74,12 @@ record PowerEstimate(DD value, double maxError) {
         }
         int stepCount = (int) Math.rint(value.hi() * STEP_COUNT / LN_2.hi());
         DD remainder = value.subtract(LN_2.multiply((double) stepCount / STEP_COUNT));
-        DD sum = DD.ZERO;
-        for (int index = INVERSE_FACTORIALS.length - 1; index >= 0; index--) {
+        double tail = 0;
+        for (int index = INVERSE_FACTORIALS.length - 1; index >= PRECISE_TERM_COUNT; index--) {
+            tail = tail * remainder.hi() + INVERSE_FACTORIALS[index].hi();
+        }
+        DD sum = DD.of(tail);
+        for (int index = PRECISE_TERM_COUNT - 1; index >= 0; index--) {
             sum = sum.multiply(remainder).add(INVERSE_FACTORIALS[index]);
         }
         DD result = sum.multiply(FRACTIONAL_POWERS[Math.floorMod(stepCount, STEP_COUNT)])
