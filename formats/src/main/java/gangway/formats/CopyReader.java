@@ -40,7 +40,8 @@ public final class CopyReader {
     private final VectorBuilder[] builders;
     private final boolean[] forcesNotNull;
     private final boolean[] forcesNull;
-    private boolean expectsHeader;
+    private boolean reusesBuffers = true;
+private boolean expectsHeader;
     /** Whether the last record was {@code \.}, whose meaning depends on whether another record follows. */
     private boolean hasPendingMarker;
 
@@ -106,16 +107,11 @@ public final class CopyReader {
      */
     Optional<ParsedRecords> tryParseRecords(byte[] bytes) {
         List<Batch> batches = new ArrayList<>();
-        CopyReader reader = new CopyReader(tableName, columns, options, session, batch -> {
-            BatchBuilder copy = new BatchBuilder(Lists.transform(columns, CopyColumn::type));
-            copy.appendBatch(batch);
-            batches.add(copy.build());
-        });
+        CopyReader reader = new CopyReader(tableName, columns, options, session, batches::add);
+reader.reusesBuffers = false;
         reader.expectsHeader = false;
         reader.scanner.skipPreamble();
-        for (VectorBuilder builder : reader.builders) {
-            builder.reserveRows(Math.min(Batch.MAX_ROW_COUNT, bytes.length / columns.size()));
-        }
+        reader.reserveRows(bytes.length);
         try {
             reader.readChunk(bytes, 0, bytes.length);
         } catch (SqlException _) {
@@ -137,7 +133,14 @@ public final class CopyReader {
         scanner.lineNumber += records.lineCount();
     }
 
-    private void readRecords() {
+    /** Sizes the builders for the next batch of {@code byteCount} bytes of records. A columnar page states its own size. */
+private void reserveRows(int byteCount) {
+if (options.format != CopyOptions.Format.COLUMNAR && skippedRowCount == 0) {
+for (VectorBuilder builder : builders) { builder.reserveRows(Math.min(Batch.MAX_ROW_COUNT, byteCount / builders.length)); }
+}
+}
+
+private void readRecords() {
         while (scanRecord()) {
             if (scanner.isEmptyLine
                     && (options.format == CopyOptions.Format.CSV ? builders.length > 1 : hasPendingMarker)) {
@@ -257,6 +260,7 @@ public final class CopyReader {
         }
         batchRowCount = field.getRowCount();
         builders[index].reserveRows(batchRowCount);
+if (field.tryAppendAll(columns.get(index).isNullable())) { return; }
         for (int rowIndex = 0; rowIndex < field.getRowCount(); rowIndex++) {
             if (field.isNull(rowIndex)) {
                 appendNull(index);
@@ -301,9 +305,10 @@ public final class CopyReader {
                     batchRowCount,
                     Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new)));
         }
-        for (VectorBuilder builder : builders) {
-            builder.clear();
-        }
+        if (reusesBuffers) { Arrays.asList(builders).forEach(VectorBuilder::clear); } else {
+Arrays.setAll(builders, index -> new VectorBuilder(columns.get(index).type()));
+reserveRows(scanner.limit - scanner.position);
+}
         totalRowCount += batchRowCount;
         batchRowCount = 0;
         batchBytes = 0;

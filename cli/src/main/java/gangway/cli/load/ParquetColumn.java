@@ -145,14 +145,20 @@ final class ParquetColumn {
         };
     }
 
-    /** Returns a view of the reader's arrays, or null if the batch has NULLs or values that need a conversion. */
+    /** Returns the reader's integers, or null if the batch has NULLs or values that need a conversion. */
     private @Nullable Vector wrapIdenticalValues(ColumnReader reader) {
         if (reader.getLeafValidity().hasNulls()) {
             return null;
         }
         boolean isUnconvertedLong =
                 leafType.kind() == TypeKind.BIGINT || schema.logicalType() instanceof LogicalType.DecimalType;
-        return schema.type() == PhysicalType.INT64 && isUnconvertedLong
+        if (schema.type() == PhysicalType.INT32 && (leafType.kind() == TypeKind.INTEGER || leafType.kind() == TypeKind.NUMERIC)) {
+int[] values = reader.getInts();
+long[] widened = new long[reader.getValueCount()];
+for (int index = 0; index < widened.length; index++) { widened[index] = values[index]; }
+return new LongVector(widened, null);
+}
+return schema.type() == PhysicalType.INT64 && isUnconvertedLong
                 ? new LongVector(reader.getLongs(), null)
                 : null;
     }
