@@ -1,16 +1,13 @@
 package gangway.formats;
 
-import gangway.columnar.TypeKind;
-import gangway.columnar.TextVector;
-import gangway.columnar.LongVector;
-import gangway.columnar.Vector;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import gangway.columnar.Batch;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.Utf8Text;
@@ -18,6 +15,9 @@ import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /** One column of a page that a {@link ColumnarWriter} wrote. It comes from a client, so every value is validated. */
 final class ColumnarField {
@@ -64,52 +64,68 @@ final class ColumnarField {
     }
 
     /** Appends all rows at once and returns true, if the column needs no conversion and all its values are plainly valid. */
-boolean tryAppendAll(boolean isNullable) {
-boolean[] nulls = new boolean[rowCount];
-boolean hasNulls = false;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-nulls[rowIndex] = isNull(rowIndex);
-hasNulls |= nulls[rowIndex];
-}
-Vector values = isText ? readAsciiTexts() : readPlainNumbers();
-if (values == null || (hasNulls && !isNullable)) { return false; }
-target.appendRange(values.withNulls(hasNulls ? nulls : null), 0, rowCount);
-return true;
-}
+    boolean tryAppendAll(boolean isNullable) {
+        boolean[] nulls = new boolean[rowCount];
+        boolean hasNulls = false;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            nulls[rowIndex] = isNull(rowIndex);
+            hasNulls |= nulls[rowIndex];
+        }
+        Vector values = isText ? readAsciiTexts() : readPlainNumbers();
+        if (values == null || (hasNulls && !isNullable)) {
+            return false;
+        }
+        target.appendRange(values.withNulls(hasNulls ? nulls : null), 0, rowCount);
+        return true;
+    }
 
-private @Nullable Vector readAsciiTexts() {
-if (type.kind() != TypeKind.TEXT && type.kind() != TypeKind.VARCHAR) { return null; }
-int maxLength = type.precision() == DataType.UNSPECIFIED ? Integer.MAX_VALUE : type.precision();
-int[] offsets = new int[rowCount + 1];
-offsets[0] = valuesStart + rowCount * Integer.BYTES;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-long offset = (long) offsets[0] + readInt(valuesStart + rowIndex * Integer.BYTES);
-if (offset < offsets[rowIndex] || offset > end || offset - offsets[rowIndex] > maxLength) { return null; }
-offsets[rowIndex + 1] = (int) offset;
-}
-int signs = 0;
-for (int offset = offsets[0]; offset < offsets[rowCount]; offset++) { signs |= bytes[offset] - 1; }
-return signs < 0 ? null : new TextVector(bytes, offsets, null);
-}
+    private @Nullable Vector readAsciiTexts() {
+        if (type.kind() != TypeKind.TEXT && type.kind() != TypeKind.VARCHAR) {
+            return null;
+        }
+        int maxLength = type.precision() == DataType.UNSPECIFIED ? Integer.MAX_VALUE : type.precision();
+        int[] offsets = new int[rowCount + 1];
+        offsets[0] = valuesStart + rowCount * Integer.BYTES;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long offset = (long) offsets[0] + readInt(valuesStart + rowIndex * Integer.BYTES);
+            if (offset < offsets[rowIndex] || offset > end || offset - offsets[rowIndex] > maxLength) {
+                return null;
+            }
+            offsets[rowIndex + 1] = (int) offset;
+        }
+        int signs = 0;
+        for (int offset = offsets[0]; offset < offsets[rowCount]; offset++) {
+            signs |= bytes[offset] - 1;
+        }
+        return signs < 0 ? null : new TextVector(bytes, offsets, null);
+    }
 
-private @Nullable Vector readPlainNumbers() {
-long maxMagnitude = switch (type.kind()) {
-case SMALLINT, INTEGER, BIGINT -> Integers.getMaxValue(type.kind());
-case NUMERIC -> Numerics.getMaxUnscaledValue(type);
-case DATE -> -DateTimes.MIN_DATE;
-case TIMESTAMP, TIMESTAMPTZ -> type.precision() == DataType.UNSPECIFIED ? -DateTimes.MIN_DATE * DateTimes.MICROS_PER_DAY : 0;
-default -> 0;
-};
-if (maxMagnitude == 0) { return null; }
-long[] values = new long[rowCount];
-ByteBuffer.wrap(bytes, valuesStart, rowCount * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(values);
-for (long value : values) {
-if (value > maxMagnitude || value < -maxMagnitude) { return null; }
-}
-return new LongVector(values, null);
-}
+    private @Nullable Vector readPlainNumbers() {
+        long maxMagnitude = switch (type.kind()) {
+            case SMALLINT, INTEGER, BIGINT -> Integers.getMaxValue(type.kind());
+            case NUMERIC -> Numerics.getMaxUnscaledValue(type);
+            case DATE -> -DateTimes.MIN_DATE;
+            case TIMESTAMP, TIMESTAMPTZ ->
+                type.precision() == DataType.UNSPECIFIED ? -DateTimes.MIN_DATE * DateTimes.MICROS_PER_DAY : 0;
+            default -> 0;
+        };
+        if (maxMagnitude == 0) {
+            return null;
+        }
+        long[] values = new long[rowCount];
+        ByteBuffer.wrap(bytes, valuesStart, rowCount * Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(values);
+        for (long value : values) {
+            if (value > maxMagnitude || value < -maxMagnitude) {
+                return null;
+            }
+        }
+        return new LongVector(values, null);
+    }
 
-/** Appends a non-null row to the target. */
+    /** Appends a non-null row to the target. */
     void appendValue(int rowIndex) {
         if (isText) {
             appendText(rowIndex);

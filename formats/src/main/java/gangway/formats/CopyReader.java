@@ -3,9 +3,7 @@ package gangway.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
-import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -41,7 +39,7 @@ public final class CopyReader {
     private final boolean[] forcesNotNull;
     private final boolean[] forcesNull;
     private boolean reusesBuffers = true;
-private boolean expectsHeader;
+    private boolean expectsHeader;
     /** Whether the last record was {@code \.}, whose meaning depends on whether another record follows. */
     private boolean hasPendingMarker;
 
@@ -108,7 +106,7 @@ private boolean expectsHeader;
     Optional<ParsedRecords> tryParseRecords(byte[] bytes) {
         List<Batch> batches = new ArrayList<>();
         CopyReader reader = new CopyReader(tableName, columns, options, session, batches::add);
-reader.reusesBuffers = false;
+        reader.reusesBuffers = false;
         reader.expectsHeader = false;
         reader.scanner.skipPreamble();
         reader.reserveRows(bytes.length);
@@ -134,13 +132,15 @@ reader.reusesBuffers = false;
     }
 
     /** Sizes the builders for the next batch of {@code byteCount} bytes of records. A columnar page states its own size. */
-private void reserveRows(int byteCount) {
-if (options.format != CopyOptions.Format.COLUMNAR && skippedRowCount == 0) {
-for (VectorBuilder builder : builders) { builder.reserveRows(Math.min(Batch.MAX_ROW_COUNT, byteCount / builders.length)); }
-}
-}
+    private void reserveRows(int byteCount) {
+        if (options.format != CopyOptions.Format.COLUMNAR && skippedRowCount == 0) {
+            for (VectorBuilder builder : builders) {
+                builder.reserveRows(Math.min(Batch.MAX_ROW_COUNT, byteCount / builders.length));
+            }
+        }
+    }
 
-private void readRecords() {
+    private void readRecords() {
         while (scanRecord()) {
             if (scanner.isEmptyLine
                     && (options.format == CopyOptions.Format.CSV ? builders.length > 1 : hasPendingMarker)) {
@@ -260,7 +260,9 @@ private void readRecords() {
         }
         batchRowCount = field.getRowCount();
         builders[index].reserveRows(batchRowCount);
-if (field.tryAppendAll(columns.get(index).isNullable())) { return; }
+        if (field.tryAppendAll(columns.get(index).isNullable())) {
+            return;
+        }
         for (int rowIndex = 0; rowIndex < field.getRowCount(); rowIndex++) {
             if (field.isNull(rowIndex)) {
                 appendNull(index);
@@ -305,10 +307,13 @@ if (field.tryAppendAll(columns.get(index).isNullable())) { return; }
                     batchRowCount,
                     Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new)));
         }
-        if (reusesBuffers) { Arrays.asList(builders).forEach(VectorBuilder::clear); } else {
-Arrays.setAll(builders, index -> new VectorBuilder(columns.get(index).type()));
-reserveRows(scanner.limit - scanner.position);
-}
+        if (reusesBuffers) {
+            Arrays.asList(builders).forEach(VectorBuilder::clear);
+        } else {
+            Arrays.setAll(
+                    builders, index -> new VectorBuilder(columns.get(index).type()));
+            reserveRows(scanner.limit - scanner.position);
+        }
         totalRowCount += batchRowCount;
         batchRowCount = 0;
         batchBytes = 0;

@@ -59,9 +59,11 @@ public final class WorkerMain extends NodeCommand {
                     "--memory is %s bytes, but the heap has only %s; raise -Xmx".formatted(memoryBytes, heapBytes));
         }
         OldGenerationLimiter.install();
-        return WorkerNode.start(config, options, CpuScheduler.start(coreCount), reason -> {
+        WorkerNode node = WorkerNode.start(config, options, CpuScheduler.start(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);
         });
+        node.getMemoryPool().getThrottle().watchCollectors();
+        return node;
     }
 }

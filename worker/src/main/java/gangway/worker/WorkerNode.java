@@ -46,6 +46,7 @@ public final class WorkerNode implements AutoCloseable {
     private final ReplicaMaintenance maintenance;
     private final ThreadAccounting threads;
     private final SpoolSpace spoolSpace;
+    private final MemoryPool memoryPool;
     private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
@@ -78,14 +79,9 @@ public final class WorkerNode implements AutoCloseable {
                 membership.getClusterId(),
                 config.managers().stream().map(NodeAddress::toString).toList());
         long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
+        memoryPool = new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity());
         TaskServices services = new TaskServices(
-                scheduler,
-                new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity()),
-                new DimensionCache(cacheBytes),
-                spoolSpace,
-                store,
-                transfer,
-                maintenance);
+                scheduler, memoryPool, new DimensionCache(cacheBytes), spoolSpace, store, transfer, maintenance);
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);
         queries = new QueryRegistry(
@@ -157,5 +153,9 @@ public final class WorkerNode implements AutoCloseable {
 
     private boolean mayReadTable(long grantIndex, long tableId) {
         return queries.mayReadTable(grantIndex, tableId);
+    }
+
+    MemoryPool getMemoryPool() {
+        return memoryPool;
     }
 }

@@ -152,13 +152,16 @@ final class ParquetColumn {
         }
         boolean isUnconvertedLong =
                 leafType.kind() == TypeKind.BIGINT || schema.logicalType() instanceof LogicalType.DecimalType;
-        if (schema.type() == PhysicalType.INT32 && (leafType.kind() == TypeKind.INTEGER || leafType.kind() == TypeKind.NUMERIC)) {
-int[] values = reader.getInts();
-long[] widened = new long[reader.getValueCount()];
-for (int index = 0; index < widened.length; index++) { widened[index] = values[index]; }
-return new LongVector(widened, null);
-}
-return schema.type() == PhysicalType.INT64 && isUnconvertedLong
+        if (schema.type() == PhysicalType.INT32
+                && (leafType.kind() == TypeKind.INTEGER || leafType.kind() == TypeKind.NUMERIC)) {
+            int[] values = reader.getInts();
+            long[] widened = new long[reader.getValueCount()];
+            for (int index = 0; index < widened.length; index++) {
+                widened[index] = values[index];
+            }
+            return new LongVector(widened, null);
+        }
+        return schema.type() == PhysicalType.INT64 && isUnconvertedLong
                 ? new LongVector(reader.getLongs(), null)
                 : null;
     }

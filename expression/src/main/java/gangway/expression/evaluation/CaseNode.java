@@ -4,6 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.expression.Checkpoints;
 import gangway.expression.kernel.BranchSelector;
 import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code CASE}. There is one more result than there are conditions; the last is the default. */
 final class CaseNode implements Node {
+    private static final int CHECKPOINT_BRANCH_COUNT = 128;
+
     private final Operand[] conditions;
     private final Operand[] results;
     private final BranchSelector selector;
@@ -40,6 +43,9 @@ final class CaseNode implements Node {
 
     private Vector evaluateBranch(
             Operand operand, int branchIndex, long[] choices, Batch batch, boolean @Nullable [] excluded) {
+        if ((branchIndex + 1) % CHECKPOINT_BRANCH_COUNT == 0) {
+            Checkpoints.passCheckpoint();
+        }
         boolean[] skipped = operand.isEager()
                 ? excluded
                 : BranchSelector.excludeOthers(choices, branchIndex, excluded, batch.rowCount(), buffers);

@@ -5,6 +5,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Checkpoints;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
@@ -38,6 +39,9 @@ import java.util.Map;
 
 /** Translates an expression to a tree of nodes. Buffers are allocated on first use, so this takes microseconds. */
 final class NodeCompiler {
+    private static final int STEPS_PER_NODE = 256;
+
+    private int stepCount;
     private static final int MAX_COMPARED_NUMERIC_COUNT = 10;
     private static final String CONCATENATION = "||(text,text)";
 
@@ -95,6 +99,7 @@ final class NodeCompiler {
     }
 
     private Node compileNode(Expression expression, boolean isNullFalse) {
+        stepCount = Checkpoints.passIfDue(stepCount + STEPS_PER_NODE);
         SharedNode.Result result = sharedResults.isEmpty() ? null : sharedResults.get(expression);
         return result == null
                 ? compileUnshared(expression, isNullFalse)

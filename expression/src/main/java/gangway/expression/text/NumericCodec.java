@@ -1,5 +1,6 @@
 package gangway.expression.text;
 
+import com.google.common.math.IntMath;
 import gangway.columnar.DataType;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.LongVector;
@@ -7,6 +8,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.Numerics;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
@@ -48,8 +50,10 @@ final class NumericCodec extends TextCodec {
     @Override
     public String formatValue(Object value) {
         BigDecimal number = (BigDecimal) value;
-        return (type.hasFixedScale() ? number.setScale(type.scale(), RoundingMode.UNNECESSARY) : number)
+        String text = (type.hasFixedScale() ? number.setScale(type.scale(), RoundingMode.UNNECESSARY) : number)
                 .toPlainString();
+        Checkpoints.passIfDue(IntMath.saturatedMultiply(text.length(), text.length()));
+        return text;
     }
 
     @Override
@@ -75,6 +79,7 @@ final class NumericCodec extends TextCodec {
         if (trimmed.length() > MAX_LENGTH) {
             throw ValueErrors.createNumericOverflow();
         }
+        Checkpoints.passIfDue(IntMath.saturatedMultiply(trimmed.length(), trimmed.length()));
         try {
             return new BigDecimal(trimmed.replace("_", ""));
         } catch (NumberFormatException _) { // The exponent exceeds 32 bits.

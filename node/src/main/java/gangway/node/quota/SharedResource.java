@@ -2,6 +2,7 @@ package gangway.node.quota;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -44,6 +45,7 @@ public final class SharedResource {
     private volatile Limits limits;
     private final Object lock = new Object();
     private final Map<String, TeamAccounts> accountsByTeam = new HashMap<>();
+    private final Map<String, Long> priorityBytesByTeam = new HashMap<>();
     private long reservedBytes;
 
     public SharedResource(Limits limits) {
@@ -70,6 +72,17 @@ public final class SharedResource {
     public long getReservedBytes() {
         synchronized (lock) {
             return reservedBytes;
+        }
+    }
+
+    /** Returns the team that holds over {@code minBytes} and three quarters of all reserved bytes, or null. */
+    public @Nullable String findDominantTeam(long minBytes) {
+        synchronized (lock) {
+            return Sets.union(accountsByTeam.keySet(), priorityBytesByTeam.keySet()).stream()
+                    .filter(team -> getTeamBytes(team) + priorityBytesByTeam.getOrDefault(team, 0L)
+                            > Math.max(minBytes, reservedBytes / 4 * 3))
+                    .findAny()
+                    .orElse(null);
         }
     }
 
@@ -223,7 +236,12 @@ public final class SharedResource {
         private void addBytes(long byteCount) {
             heldBytes += byteCount;
             reservedBytes += byteCount;
-            if (owner.hasPriority() || byteCount == 0) {
+            if (byteCount == 0) {
+                return;
+            }
+            if (owner.hasPriority()) {
+                priorityBytesByTeam.merge(owner.team(), byteCount, Long::sum);
+                priorityBytesByTeam.remove(owner.team(), 0L);
                 return;
             }
             TeamAccounts team = accountsByTeam.computeIfAbsent(owner.team(), _ -> new TeamAccounts());

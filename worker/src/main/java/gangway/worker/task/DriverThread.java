@@ -17,6 +17,8 @@ public final class DriverThread implements DriverContext, Waiter {
     /** The running time after which a driver passes its permit on, so that a consumer can end its producers early. */
     private static final long PERMIT_SLICE_NANOS = 10_000_000;
 
+    private static final long THROTTLE_POLL_NANOS = 20_000_000;
+
     private final QueryContext query;
     private final TaskRunner task;
     private final ScheduledThread thread;
@@ -72,6 +74,9 @@ public final class DriverThread implements DriverContext, Waiter {
     @Override
     public void checkpoint() {
         query.throwIfFailed();
+        while (task.isThrottled()) {
+            sleep(THROTTLE_POLL_NANOS);
+        }
         if (thread.passCheckpoint()) {
             task.addDriver();
         }

@@ -1,9 +1,12 @@
 package gangway.worker.task;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import gangway.columnar.SqlState;
 import gangway.engine.context.Quota;
 import gangway.node.quota.ResourceOwner;
 import gangway.node.quota.SharedResource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a worker's query memory. Thread-safe.
@@ -16,6 +19,8 @@ public final class MemoryPool {
     private final long bytesPerPermit;
     private final long spillThresholdBytes;
     private final SharedResource shared;
+    private final Multiset<String> queriesByTeam = ConcurrentHashMultiset.create();
+    private final CollectionThrottle throttle = new CollectionThrottle(this);
 
     public MemoryPool(long memoryBytes, int threadCapacity) {
         bytesPerPermit = memoryBytes / 8 / threadCapacity;
@@ -33,7 +38,21 @@ public final class MemoryPool {
     }
 
     public QueryMemory openQuery(ResourceOwner owner, int permitCount) {
-        return new QueryMemory(shared.openAccount(owner), bytesPerPermit * permitCount);
+        queriesByTeam.add(owner.team());
+        return new QueryMemory(owner.team(), shared.openAccount(owner), bytesPerPermit * permitCount);
+    }
+
+    public CollectionThrottle getThrottle() {
+        return throttle;
+    }
+
+    @Nullable
+    String findDominantTeam() {
+        return shared.findDominantTeam(spillThresholdBytes / 8);
+    }
+
+    boolean hasQueryOfOtherTeam(String team) {
+        return queriesByTeam.elementSet().stream().anyMatch(other -> !other.equals(team));
     }
 
     public long getBorrowedBytes() {
@@ -42,11 +61,14 @@ public final class MemoryPool {
 
     /** The memory of one query. Its account holds what exceeds the guaranteed bytes. */
     public final class QueryMemory implements Quota, AutoCloseable {
+        private final String team;
         private final SharedResource.Account account;
         private final long guaranteedBytes;
         private long usedBytes;
+        private boolean isClosed;
 
-        private QueryMemory(SharedResource.Account account, long guaranteedBytes) {
+        private QueryMemory(String team, SharedResource.Account account, long guaranteedBytes) {
+            this.team = team;
             this.account = account;
             this.guaranteedBytes = guaranteedBytes;
         }
@@ -77,7 +99,11 @@ public final class MemoryPool {
         }
 
         @Override
-        public void close() {
+        public synchronized void close() {
+            if (!isClosed) {
+                isClosed = true;
+                queriesByTeam.remove(team);
+            }
             account.close();
         }
 

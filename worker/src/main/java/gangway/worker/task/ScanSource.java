@@ -6,6 +6,7 @@ import gangway.columnar.SortBound;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
+import gangway.engine.context.Quota;
 import gangway.plan.ScanAssignment;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
@@ -22,12 +23,22 @@ import java.util.Map;
 
 /** Presents the task's shards of one table, as of the grant's catalog version, to the engine. Thread-safe. */
 final class ScanSource implements BatchSource {
+    /** A column's blocks, decoded values and chunk metadata in one cursor. */
+    private static final long BYTES_PER_COLUMN = 8 << 10;
+
+    /** The memory that every driver gets for free covers these. */
+    private static final int MAX_UNCOUNTED_COLUMN_COUNT = 100;
+
+    private final Quota memory;
+    private final long cursorBytes;
     private final TableScan scan;
     private final ScanAssignment scannedShards;
     private final List<ScanCursor> cursors = new ArrayList<>();
     private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
 
-    ScanSource(SegmentStore store, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
+    ScanSource(SegmentStore store, Quota memory, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
+        this.memory = memory;
+        cursorBytes = BYTES_PER_COLUMN * Math.max(0, node.columns().size() - MAX_UNCOUNTED_COLUMN_COUNT);
         List<ShardVersion> shards = new ArrayList<>(assignment.shards().length);
         for (int index = 0; index < assignment.shards().length; index++) {
             shards.add(new ShardVersion(
@@ -54,6 +65,9 @@ final class ScanSource implements BatchSource {
 
     @Override
     public BatchReader openReader(DriverContext driver) {
+        if (cursorBytes > 0) {
+            memory.reserve(cursorBytes);
+        }
         ScanCursor cursor = scan.openCursor();
         keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {
@@ -61,6 +75,13 @@ final class ScanSource implements BatchSource {
         }
         Runnable checkpoint = driver::checkpoint;
         return () -> cursor.readBatch(checkpoint);
+    }
+
+    /** Ends the scan. */
+    synchronized void releaseMemory() {
+        if (cursorBytes > 0) {
+            memory.release(cursorBytes * cursors.size());
+        }
     }
 
     ScanAssignment getScannedShards() {

@@ -77,6 +77,7 @@ public final class TaskRunner implements TaskContext {
         }
         if (recordExit(driver)) {
             onExited.accept(createReport());
+            scans.forEach(ScanSource::releaseMemory);
             if (execution != null) {
                 execution.close();
             }
@@ -106,6 +107,10 @@ public final class TaskRunner implements TaskContext {
     @Override
     public Path getSpillDirectory() {
         return services.spoolSpace().directory();
+    }
+
+    boolean isThrottled() {
+        return services.memoryPool().getThrottle().mustWait(query.getGrant().team());
     }
 
     /** Starts another driver if the task may have one. Called by a running driver of this task. */
@@ -153,7 +158,7 @@ public final class TaskRunner implements TaskContext {
     }
 
     private ScanSource openScan(PlanNode.TableScan node) {
-        ScanSource scan = new ScanSource(services.store(), node, getShards(node));
+        ScanSource scan = new ScanSource(services.store(), query.getMemoryQuota(), node, getShards(node));
         synchronized (this) {
             scans.add(scan);
         }
