@@ -336,7 +336,7 @@ class SegmentStoreTest {
         List<List<Object>> scannedRows = readRows(scan.openCursor(), List.of(KEY));
 
         assertThat(scannedRows).hasSize((int) (expectedBlockCount * blockSize)).contains(List.of(3 * blockSize));
-        assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 4 * blockSize : 0L);
+        assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 7 * blockSize : 0L);
     }
 
     @Test

@@ -4,6 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.LargeValues;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
@@ -117,6 +118,7 @@ public final class BranchSelector {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             sources[(int) choices[rowIndex]].writeRow(rowIndex, text);
             offsets[rowIndex + 1] = text.getLength();
+            LargeValues.announceSize(text.getLength());
         }
         return new TextVector(text.getBytes(), offsets, null);
     }
