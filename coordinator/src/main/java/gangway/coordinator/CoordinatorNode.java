@@ -1,5 +1,6 @@
 package gangway.coordinator;
 
+import gangway.coordinator.session.SessionStack;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
@@ -47,36 +48,18 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private void startServices(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout) throws IOException {
-        Planner planner = new Planner();
-        resources.register(planner::close);
+        
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
         CoordinatorWarmUp warmUp = new CoordinatorWarmUp(endpoint);
         resources.register(warmUp::close);
-        QueryService queries = new QueryService(config, endpoint);
-        resources.register(queries::close);
-        SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
-        resources.register(directory::terminateLocalSessions);
+        Credentials credentials = config.credentials();
         PostgresServer sqlServer = new PostgresServer(config.listenAddress(), sqlPort);
         resources.register(sqlServer::close);
-
-        Credentials credentials = config.credentials();
-        Authenticator authenticator = new Authenticator(queries.getControlPlane(), credentials);
-        VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
-                Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
-        SessionManager sessions = new SessionManager(
-                new CoordinatorServices(
-                        queries,
-                        planner,
-                        virtualTables,
-                        authenticator,
-                        new SegmentFetcher(endpoint),
-                        SessionMemory.Resources.create(Runtime.getRuntime().maxMemory())),
-                directory);
-
-        endpoint.start();
-        queries.start(sessions::analyzeDetached);
+        SessionStack stack = SessionStack.start(config, endpoint, credentials);
+        resources.register(stack::close);
+        QueryService queries = stack.queries();
         resources.register(
                 RegistrationMonitor.start(config, queries.getControlPlane().getRegistration()));
         Compactor compactor = new Compactor(config.name(), queries.getControlPlane(), queries::submitQuery);
@@ -87,13 +70,13 @@ public final class CoordinatorNode implements AutoCloseable {
             resources.register(Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()
-                    .start(() -> warmUp.runRounds(() -> queries.getQueryCount() > 0))::interrupt);
+                    .start(() -> warmUp.runRounds(config, () -> queries.getQueryCount() > 0))::interrupt);
         }
-        sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
+        sqlServer.start(stack.sessions(), stack.authenticator(), credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();
         resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);
-        resources.register(HttpApiServer.start(config, httpPort, queries, history, authenticator)::close);
-        CoordinatorDrain drain = new CoordinatorDrain(config.name(), queries, directory, sqlServer);
+        resources.register(HttpApiServer.start(config, httpPort, queries, history, stack.authenticator())::close);
+        CoordinatorDrain drain = new CoordinatorDrain(config.name(), queries, stack.directory(), sqlServer);
         var _ = queries.getDrainStart().thenRunAsync(drain::drainSessions, Thread::startVirtualThread);
         resources.register(() -> drain.prepareStop(stopTimeout));
     }

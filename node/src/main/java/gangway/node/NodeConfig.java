@@ -1,5 +1,9 @@
 package gangway.node;
 
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
+import java.nio.file.Files;
+import java.io.IOException;
 import gangway.node.credentials.Credentials;
 import gangway.node.options.StartupException;
 import gangway.transport.NodeAddress;
@@ -31,6 +35,22 @@ public record NodeConfig(
                     "--listen %s is not a loopback address, so --credentials is required; create them with \"gangway credentials create\""
                             .formatted(listenAddress.getHostAddress()));
         }
+    }
+
+    /** Returns the settings of a temporary node inside this one. Its credentials keep other local users out, and exercise TLS. */
+    public NodeConfig createWarmUpConfig(String warmUpName, List<NodeAddress> warmUpManagers) {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        return new NodeConfig(warmUpName, getWarmUpDirectory().resolve(warmUpName), warmUpManagers, loopback, loopback.getHostAddress(), 0, credentials);
+    }
+
+    public void deleteWarmUpFiles() throws IOException {
+        if (Files.exists(getWarmUpDirectory())) {
+            MoreFiles.deleteRecursively(getWarmUpDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private Path getWarmUpDirectory() {
+        return dataDirectory.resolve("warm-up");
     }
 
     /** Returns the settings of a node on loopback without credentials. */

@@ -46,8 +46,8 @@ final class WarmUpCluster implements AutoCloseable {
 
     WarmUpCluster(NodeConfig hostConfig) throws IOException {
         this.hostConfig = hostConfig;
-        resources.register(() -> deleteFiles(hostConfig));
-        endpoint = RpcEndpoint.bind(createConfig(NAME_PREFIX + "coordinator", List.of()));
+        resources.register(hostConfig::deleteWarmUpFiles);
+        endpoint = RpcEndpoint.bind(hostConfig.createWarmUpConfig(NAME_PREFIX + "coordinator", List.of()));
         resources.register(endpoint::close);
         endpoint.onMessage(ManagerMessage.class, this::answerHeartbeat);
         endpoint.onMessage(KeepAlive.class, (_, _) -> {});
@@ -58,16 +58,11 @@ final class WarmUpCluster implements AutoCloseable {
         endpoint.start();
     }
 
-    /** Deletes the temporary workers' files, which a killed process leaves behind. */
-    static void deleteFiles(NodeConfig hostConfig) throws IOException {
-        if (Files.exists(getDirectory(hostConfig))) {
-            MoreFiles.deleteRecursively(getDirectory(hostConfig), RecursiveDeleteOption.ALLOW_INSECURE);
-        }
-    }
+    
 
     void startWorkers(WorkerOptions options, CpuScheduler scheduler) throws IOException {
         for (int index = 0; index < WarmUpScript.WORKER_COUNT; index++) {
-            NodeConfig config = createConfig(NAME_PREFIX + index, List.of(endpoint.getLocalAddress()));
+            NodeConfig config = hostConfig.createWarmUpConfig(NAME_PREFIX + index, List.of(endpoint.getLocalAddress()));
             WorkerNode worker = WorkerNode.start(config, options, scheduler, _ -> {});
             resources.register(worker::close);
             workerAddresses.add(worker.getAddress());
@@ -99,22 +94,7 @@ final class WarmUpCluster implements AutoCloseable {
         resources.close();
     }
 
-    private static Path getDirectory(NodeConfig hostConfig) {
-        return hostConfig.dataDirectory().resolve("warm-up");
-    }
-
-    /** The host's credentials keep other local users out, and make the warm-up include TLS. */
-    private NodeConfig createConfig(String name, List<NodeAddress> managers) {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        return new NodeConfig(
-                name,
-                getDirectory(hostConfig).resolve(name),
-                managers,
-                loopback,
-                loopback.getHostAddress(),
-                0,
-                hostConfig.credentials());
-    }
+    
 
     private void answerHeartbeat(NodeAddress sender, ManagerMessage message) {
         if (message instanceof ManagerMessage.Heartbeat heartbeat) {

@@ -62,7 +62,7 @@ final class WorkerWarmUp implements AutoCloseable {
         this.endpoint = endpoint;
         this.scheduler = scheduler;
         this.realQueries = realQueries;
-        WarmUpCluster.deleteFiles(config);
+        config.deleteWarmUpFiles(); // A killed process leaves them behind.
         endpoint.onMessage(WarmUpScript.Offer.class, (coordinator, _) -> acceptOffer(coordinator));
     }
 

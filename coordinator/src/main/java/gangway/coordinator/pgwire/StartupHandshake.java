@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class StartupHandshake {
-    private static final int PROTOCOL_VERSION = 3 << 16;
+    static final int PROTOCOL_VERSION = 3 << 16;
     private static final int CANCEL_REQUEST = 80877102;
     private static final int SSL_REQUEST = 80877103;
     private static final int GSS_ENCRYPTION_REQUEST = 80877104;

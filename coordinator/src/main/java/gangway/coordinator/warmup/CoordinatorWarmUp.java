@@ -1,5 +1,16 @@
 package gangway.coordinator.warmup;
 
+import java.util.List;
+import gangway.control.catalog.User;
+import gangway.control.catalog.CatalogChange;
+import gangway.coordinator.cluster.ControlPlane;
+import java.util.concurrent.ExecutionException;
+import gangway.plan.catalog.TableDefinition;
+import gangway.coordinator.pgwire.InProcessClient;
+import gangway.coordinator.session.SessionStack;
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import gangway.node.NodeConfig;
 import gangway.node.idle.IdleThrottle;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
@@ -12,12 +23,14 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the workers' warm-up, and plans its statements repeatedly so that the JVM compiles the planner. Thread-safe. */
+/** Serves the workers' warm-up, and sends its queries to a temporary coordinator so that the JVM compiles a query's path. Thread-safe. */
 public final class CoordinatorWarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorWarmUp.class);
 
     /** Enough for code that runs once per statement to leave the interpreter and the profiling tier. */
     private static final int ROUND_COUNT = 16;
+
+    private static final int QUERIES_PER_CONNECTION = 2;
 
     /** Its cache stays apart from that of the clients' statements. */
     private final Planner planner = new Planner();
@@ -37,21 +50,47 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         var _ = writes.join();
     }
 
-    /** Plans in idle time, until the rounds end or the calling thread is interrupted. */
-    public void runRounds(BooleanSupplier isBusy) {
-        try {
+    /** Runs queries in idle time, until the rounds end or the calling thread is interrupted. */
+    public void runRounds(NodeConfig config, BooleanSupplier isBusy) {
+        try (Closer resources = Closer.create()) {
             IdleThrottle throttle = new IdleThrottle(isBusy);
+            throttle.awaitIdleCpu();
+            SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {
-                for (String sql : WarmUpPlanner.readQueries(round)) {
+                for (List<String> queries : Lists.partition(WarmUpPlanner.readQueries(round), QUERIES_PER_CONNECTION)) {
                     throttle.awaitIdleCpu();
-                    var _ = Codec.of(WarmUpScript.Statement.class).encode(statements.planOverEmptyTables(sql));
+                    try (InProcessClient client = InProcessClient.connect(coordinator)) {
+                        for (String sql : queries) {
+                            client.runQuery(sql);
+                        }
+                    }
                 }
             }
+            LOG.info("The warm-up finished");
         } catch (InterruptedException | TimeoutException _) {
             LOG.info("The warm-up ended early, because the coordinator is stopping or was busy");
-        } catch (IOException | RuntimeException | OutOfMemoryError exception) {
+        } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
             LOG.warn("The warm-up failed, so the first queries will be slower", exception);
         }
+    }
+
+    /** Starts a coordinator in a {@link FakeCluster} that has {@code tables}. Closing {@code resources} ends both. */
+    static SessionStack startTemporaryCoordinator(NodeConfig hostConfig, List<TableDefinition> tables, Closer resources)
+            throws IOException, InterruptedException, ExecutionException {
+        resources.register(hostConfig::deleteWarmUpFiles);
+        FakeCluster cluster = new FakeCluster(hostConfig.createWarmUpConfig("warm-up-cluster", List.of()));
+        resources.register(cluster::close);
+        NodeConfig config = hostConfig.createWarmUpConfig("warm-up-coordinator", List.of(cluster.getAddress()));
+        RpcEndpoint endpoint = RpcEndpoint.bind(config);
+        resources.register(endpoint::close);
+        SessionStack coordinator = SessionStack.start(config, endpoint, /* clientCredentials= */ null);
+        resources.register(coordinator::close);
+        ControlPlane controlPlane = coordinator.queries().getControlPlane();
+        for (TableDefinition table : tables) {
+            CatalogChange creation = controlPlane.synchronizeCatalog().get().planTableCreation(table, User.ADMINISTRATOR_NAME);
+            controlPlane.commitTransaction(List.of(creation), List.of()).get();
+        }
+        return coordinator;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gangway.coordinator.warmup;
 
+import gangway.control.catalog.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -43,8 +44,8 @@ final class WarmUpPlanner {
     WarmUpPlanner(Planner planner) {
         this.planner = planner;
         for (int index = 0; index < WarmUpScript.WORKER_COUNT; index++) {
-            String name = "warm-up-" + index;
-            var identity = new WorkerIdentity(name, 1, name + ":1", name, WarmUpScript.THREAD_COUNT, CORE_COUNT);
+            // Each worker replaces the addresses by those of its own temporary workers.
+            WorkerIdentity identity = createWorkerIdentity(index, "localhost:1");
             catalog = catalog.applyChanges(List.of(
                     new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE))));
         }
@@ -84,8 +85,13 @@ final class WarmUpPlanner {
         return queries;
     }
 
-    synchronized WarmUpScript.Statement planOverEmptyTables(String sql) {
-        return new WarmUpScript.Statement(planStatement(sql, catalog).createMessages(), /* readsRows= */ false);
+    synchronized List<TableDefinition> listTables() {
+        return catalog.listTablesAfter(0).stream().map(Table::definition).toList();
+    }
+
+    static WorkerIdentity createWorkerIdentity(int index, String address) {
+        String name = "warm-up-" + index;
+        return new WorkerIdentity(name, index, address, name, WarmUpScript.THREAD_COUNT, CORE_COUNT);
     }
 
     /** Returns the queries, whose literals depend on {@code variant}. */

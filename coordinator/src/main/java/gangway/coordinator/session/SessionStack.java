@@ -1,0 +1,56 @@
+package gangway.coordinator.session;
+
+import gangway.coordinator.state.SessionMemory;
+import gangway.coordinator.cluster.SegmentFetcher;
+import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.system.SystemTables;
+import gangway.coordinator.pgcatalog.PostgresCatalog;
+import gangway.coordinator.local.VirtualTables;
+import gangway.node.credentials.Credentials;
+import gangway.planner.Planner;
+import gangway.node.NodeConfig;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.execution.QueryService;
+import gangway.rpc.RpcEndpoint;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a coordinator between its client protocols and its {@link RpcEndpoint}. */
+public record SessionStack(Planner planner, 
+        QueryService queries, SessionDirectory directory, Authenticator authenticator, SessionManager sessions)
+        implements AutoCloseable {
+    /** Creates the parts and starts {@code endpoint}. Logins need no password if {@code clientCredentials} is null. */
+    public static SessionStack start(
+            NodeConfig config, RpcEndpoint endpoint, @Nullable Credentials clientCredentials)
+            throws IOException {
+        Planner planner = new Planner();
+        QueryService queries = new QueryService(config, endpoint);
+        SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
+        Authenticator authenticator = new Authenticator(queries.getControlPlane(), clientCredentials);
+        VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
+                Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
+        SessionManager sessions = new SessionManager(
+                new CoordinatorServices(
+                        queries,
+                        planner,
+                        virtualTables,
+                        authenticator,
+                        new SegmentFetcher(endpoint),
+                        SessionMemory.Resources.create(Runtime.getRuntime().maxMemory())),
+                directory);
+
+        endpoint.start();
+        queries.start(sessions::analyzeDetached);
+        return new SessionStack(planner, queries, directory, authenticator, sessions);
+    }
+
+    @Override
+    public void close() {
+        directory.terminateLocalSessions();
+        queries.close();
+        planner.close();
+    }
+}

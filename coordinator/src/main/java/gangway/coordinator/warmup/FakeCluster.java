@@ -1,0 +1,125 @@
+package gangway.coordinator.warmup;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import gangway.columnar.Batch;
+import gangway.columnar.BatchEncoder;
+import gangway.expression.value.DateTimes;
+import gangway.expression.SessionValues;
+import gangway.expression.text.TextCodec;
+import gangway.columnar.DataType;
+import gangway.control.ticket.WorkerGrant;
+import gangway.plan.node.PlanNodes;
+import gangway.plan.ScanAssignment;
+import gangway.rpc.stream.StreamId;
+import gangway.plan.OperatorStatistics;
+import gangway.rpc.query.SharedPlan;
+import gangway.plan.node.PlanNode;
+import gangway.rpc.query.TaskAssignment;
+import gangway.rpc.query.TaskReport;
+import gangway.rpc.query.QueryReport;
+import gangway.control.manager.OutboundMessage;
+import gangway.control.protocol.LogEntry;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.transport.NodeAddress;
+import gangway.control.protocol.Timeouts;
+import gangway.rpc.query.WarmUpScript;
+import gangway.rpc.query.ConnectPeers;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.protocol.ManagerMessage;
+import gangway.node.NodeConfig;
+import gangway.rpc.RpcEndpoint;
+import gangway.node.NodeTimer;
+import gangway.control.manager.ManagerController;
+import com.google.common.collect.Lists;
+import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.stream.StreamMessage.EndMarker;
+import gangway.rpc.stream.StreamMessage.StreamData;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The peers of a coordinator's warm-up: a manager without a log, and workers that answer any plan with constant rows. Thread-safe. */
+final class FakeCluster implements AutoCloseable {
+    private static final int WORKER_COUNT = 4;
+    private static final int RESULT_ROW_COUNT = 50;
+
+    private final ManagerController manager = new ManagerController("warm-up", _ -> {}, Runnable::run);
+    private final NodeTimer timer = new NodeTimer("warm-up-timer");
+    private final RpcEndpoint endpoint;
+
+    FakeCluster(NodeConfig config) throws IOException {
+        endpoint = RpcEndpoint.bind(config);
+        endpoint.onMessage(ManagerMessage.class, this::handleMessage);
+        endpoint.onMessage(WorkerMessage.class, (_, _) -> {});
+        endpoint.onMessage(ConnectPeers.class, (_, _) -> {});
+        endpoint.onMessage(WarmUpScript.Offer.class, (_, _) -> {});
+        endpoint.onMessage(StartQuery.class, (coordinator, start) -> endpoint.send(coordinator, createReport(start)));
+        sendMessages(manager.onLeadershipGained(1, NodeTimer.readClockMillis()));
+        onTick();
+        endpoint.start();
+        timer.schedulePeriodic(Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS), this::onTick);
+    }
+
+    NodeAddress getAddress() {
+        return endpoint.getLocalAddress();
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        endpoint.close();
+    }
+
+    private synchronized void onTick() {
+        manager.onTick(NodeTimer.readClockMillis());
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            WorkerIdentity identity = WarmUpPlanner.createWorkerIdentity(index, getAddress().toString());
+            handleMessage(getAddress(), new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, null));
+        }
+    }
+
+    private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
+        long nowMillis = NodeTimer.readClockMillis();
+        sendMessages(manager.onMessage(sender.toString(), message, nowMillis));
+        LogEntry entry = manager.pollEntry(nowMillis, System.currentTimeMillis());
+        if (entry != null) {
+            sendMessages(manager.applyEntry(entry, nowMillis));
+        }
+    }
+
+    private void sendMessages(List<OutboundMessage> messages) {
+        messages.forEach(outbound -> endpoint.send(NodeAddress.parse(outbound.address()), outbound.message()));
+    }
+
+    private static QueryReport createReport(StartQuery start) {
+        List<TaskReport> tasks = new ArrayList<>();
+        StreamData result = null;
+        for (TaskAssignment task : start.tasks()) {
+            PlanNode root = SharedPlan.CODEC.decode(start.encodedPlan()).stageRoots().get(task.stageId());
+            tasks.add(new TaskReport(task.stageId(), 1, 0, 0, 0, 0, 0, 0, listScans(task, root), null, List.of(OperatorStatistics.NONE)));
+            if (Ints.contains(task.output().peerIndexes(), StreamId.COORDINATOR)) {
+                result = createResult(start.grant(), task, root.getOutputTypes());
+            }
+        }
+        return new QueryReport(start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result);
+    }
+
+    private static List<ScanAssignment> listScans(TaskAssignment task, PlanNode root) {
+        List<PlanNode.TableScan> nodes = PlanNodes.findNodes(root, PlanNode.TableScan.class);
+        return Lists.transform(task.scans(), scan -> new ScanAssignment(
+                scan.scanId(), Iterables.find(nodes, node -> node.scanId() == scan.scanId()).tableId(), scan.shards()));
+    }
+
+    private static StreamData createResult(WorkerGrant grant, TaskAssignment task, List<DataType> types) {
+        List<Object> row = types.stream()
+                .map(type -> TextCodec.forType(type, SessionValues.DEFAULT)
+                        .parseValue(DateTimes.hasInfinity(type.kind()) ? "2020-01-02 03:04:05" : "1"))
+                .toList();
+        byte[] page = new BatchEncoder().encodeBatch(Batch.fromRows(types, Collections.nCopies(RESULT_ROW_COUNT, row)));
+        StreamId id = new StreamId(grant.grantIndex(), 0, task.stageId(), grant.workerIndex(), StreamId.COORDINATOR);
+        return new StreamData(id, 0, List.of(page), RESULT_ROW_COUNT, new EndMarker(1, RESULT_ROW_COUNT));
+    }
+}

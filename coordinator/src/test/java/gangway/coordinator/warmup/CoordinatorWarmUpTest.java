@@ -1,0 +1,37 @@
+package gangway.coordinator.warmup;
+
+import gangway.coordinator.pgwire.InProcessClient;
+import gangway.planner.Planner;
+import gangway.coordinator.session.SessionStack;
+import com.google.common.io.Closer;
+import gangway.node.NodeConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CoordinatorWarmUpTest {
+    @Test
+    @Timeout(120)
+    void answersEveryWarmUpQueryAndLeavesNoFiles(@TempDir Path directory) throws Exception {
+        try (Planner planner = new Planner();
+                Closer resources = Closer.create()) {
+            WarmUpPlanner statements = new WarmUpPlanner(planner);
+            var _ = statements.planWrites();
+            SessionStack coordinator = CoordinatorWarmUp.startTemporaryCoordinator(
+                    NodeConfig.createLocal("host", directory, List.of(), 0), statements.listTables(), resources);
+
+            try (InProcessClient client = InProcessClient.connect(coordinator)) {
+                for (String sql : WarmUpPlanner.readQueries(0)) {
+                    client.runQuery(sql);
+                }
+                assertThatThrownBy(() -> client.runQuery("TABLE missing")).hasMessageContaining("42P01");
+            }
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+}
