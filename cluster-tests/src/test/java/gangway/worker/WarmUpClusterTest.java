@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeConfig;
+import gangway.node.credentials.Credentials;
+import gangway.node.credentials.CredentialsGenerator;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
 import gangway.worker.scheduler.CpuScheduler;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +24,12 @@ final class WarmUpClusterTest {
             new WorkerOptions(WarmUpScript.THREAD_COUNT, 2, 128 << 20, /* writesAuditLog= */ false, Duration.ZERO);
 
     @Test
-    void runsEveryStatementAndLeavesNoFiles(@TempDir Path directory) throws Exception {
-        NodeConfig config = NodeConfig.createLocal("host", directory, List.of(), 0);
+    void runsEveryStatementOverTlsAndLeavesNoFiles(@TempDir Path directory, @TempDir Path credentials)
+            throws Exception {
+        CredentialsGenerator.generateCredentials(credentials, List.of("localhost"));
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        NodeConfig config = new NodeConfig(
+                "host", directory, List.of(), loopback, loopback.getHostAddress(), 0, Credentials.load(credentials));
         try (RpcEndpoint endpoint = RpcEndpoint.bind(config);
                 CoordinatorWarmUp _ = new CoordinatorWarmUp(endpoint);
                 WarmUpCluster cluster = new WarmUpCluster(config)) {

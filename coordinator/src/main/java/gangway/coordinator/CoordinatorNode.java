@@ -1,28 +1,16 @@
 package gangway.coordinator;
 
-import gangway.coordinator.session.SessionStack;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
-import gangway.coordinator.activity.SessionDirectory;
-import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.http.HttpApiServer;
-import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.monitoring.QueueHistory;
-import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.pgwire.PostgresServer;
-import gangway.coordinator.security.Authenticator;
-import gangway.coordinator.session.SessionManager;
-import gangway.coordinator.state.CoordinatorServices;
-import gangway.coordinator.state.SessionMemory;
-import gangway.coordinator.system.SystemTables;
+import gangway.coordinator.session.SessionStack;
 import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeConfig;
 import gangway.node.RegistrationMonitor;
 import gangway.node.credentials.Credentials;
-import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
@@ -48,7 +36,6 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private void startServices(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout) throws IOException {
-        
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);

@@ -1,13 +1,13 @@
 package gangway.node;
 
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.MoreFiles;
-import java.nio.file.Files;
-import java.io.IOException;
+import com.google.common.io.RecursiveDeleteOption;
 import gangway.node.credentials.Credentials;
 import gangway.node.options.StartupException;
 import gangway.transport.NodeAddress;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,14 @@ public record NodeConfig(
     /** Returns the settings of a temporary node inside this one. Its credentials keep other local users out, and exercise TLS. */
     public NodeConfig createWarmUpConfig(String warmUpName, List<NodeAddress> warmUpManagers) {
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        return new NodeConfig(warmUpName, getWarmUpDirectory().resolve(warmUpName), warmUpManagers, loopback, loopback.getHostAddress(), 0, credentials);
+        return new NodeConfig(
+                warmUpName,
+                getWarmUpDirectory().resolve(warmUpName),
+                warmUpManagers,
+                loopback,
+                loopback.getHostAddress(),
+                0,
+                credentials);
     }
 
     public void deleteWarmUpFiles() throws IOException {

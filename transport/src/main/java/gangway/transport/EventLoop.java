@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
 final class EventLoop implements AutoCloseable {
@@ -31,6 +32,8 @@ final class EventLoop implements AutoCloseable {
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
     private final Duration tickInterval;
     private final Thread thread;
+    private final Consumer<SelectionKey> readyKeyHandler = this::handleReadyKey;
+    private long lastTickNanos = System.nanoTime();
     private volatile boolean isAwake;
     private volatile boolean isClosed;
 
@@ -72,30 +75,35 @@ final class EventLoop implements AutoCloseable {
 
     private void runLoop() {
         CURRENT.set(this);
-        long lastTickNanos = System.nanoTime();
+
         try (selector) {
             while (!isClosed) {
-                // A submitter that still reads true has added its task before the emptiness check below.
-                isAwake = false;
-                if (tasks.isEmpty()) {
-                    selector.select(this::handleReadyKey, tickInterval.toMillis());
-                } else {
-                    selector.selectNow(this::handleReadyKey);
-                }
-                isAwake = true;
-                // The count is fixed first, so that a stream of new tasks cannot starve reads.
-                for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
-                    tasks.remove().run();
-                }
-                if (System.nanoTime() - lastTickNanos >= getTickIntervalNanos()) {
-                    lastTickNanos = System.nanoTime();
-                    listConnections().forEach(Connection::checkLiveness);
-                }
+                runIteration();
             }
             tasks.forEach(Runnable::run);
             listConnections().forEach(connection -> connection.closeNow(new ClosedChannelException()));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** It is a method of its own because {@link #runLoop}, which is called once, stays in the interpreter. */
+    private void runIteration() throws IOException {
+        // A submitter that still reads true has added its task before the emptiness check below.
+        isAwake = false;
+        if (tasks.isEmpty()) {
+            selector.select(readyKeyHandler, tickInterval.toMillis());
+        } else {
+            selector.selectNow(readyKeyHandler);
+        }
+        isAwake = true;
+        // The count is fixed first, so that a stream of new tasks cannot starve reads.
+        for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
+            tasks.remove().run();
+        }
+        if (System.nanoTime() - lastTickNanos >= getTickIntervalNanos()) {
+            lastTickNanos = System.nanoTime();
+            listConnections().forEach(Connection::checkLiveness);
         }
     }
 

@@ -2,8 +2,6 @@ package gangway.worker;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import gangway.columnar.SqlException;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.WorkerMessage;
@@ -18,9 +16,6 @@ import gangway.rpc.stream.StreamMessage.StreamData;
 import gangway.transport.NodeAddress;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -58,8 +53,6 @@ final class WarmUpCluster implements AutoCloseable {
         endpoint.start();
     }
 
-    
-
     void startWorkers(WorkerOptions options, CpuScheduler scheduler) throws IOException {
         for (int index = 0; index < WarmUpScript.WORKER_COUNT; index++) {
             NodeConfig config = hostConfig.createWarmUpConfig(NAME_PREFIX + index, List.of(endpoint.getLocalAddress()));
@@ -93,8 +86,6 @@ final class WarmUpCluster implements AutoCloseable {
     public void close() throws IOException {
         resources.close();
     }
-
-    
 
     private void answerHeartbeat(NodeAddress sender, ManagerMessage message) {
         if (message instanceof ManagerMessage.Heartbeat heartbeat) {

@@ -72,10 +72,12 @@ final class NodeCommandLine {
 
     private void addJvmOptions() {
         boolean isStandardWorker = node.role() == NodeRole.WORKER && !hasSharedCores();
-        String profile = node.role() != NodeRole.WORKER
-                ? node.role().toString()
-                : isStandardWorker ? "standard-worker" : "shared-core-worker";
-        addWords(Path.of(System.getProperty("gangway.home"), "bin", "run-node"), getLibraryDirectory(), profile);
+        String profile = isStandardWorker ? "standard" : "shared-core";
+        addWords(
+                Path.of(System.getProperty("gangway.home"), "bin", "run-node"),
+                getLibraryDirectory(),
+                node.role(),
+                profile);
         long initialHeapBytes = isStandardWorker
                 ? Math.min(resources.heapBytes(), INITIAL_WORKER_HEAP_BYTES)
                 : Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES);
@@ -92,9 +94,7 @@ final class NodeCommandLine {
 
     private void addRoleOptions() {
         switch (node.role()) {
-            // C2 takes its CPU time from the workers here, and pays off only after about 100,000 queries. See
-            // journal/control-path-cost.md. The same holds for a concurrent collector.
-            case MANAGER -> addWords("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:MaxGCPauseMillis=20");
+            case MANAGER -> {}
             case COORDINATOR -> {
                 // One team gets at most three quarters of the carriers.
                 int carrierCount = Math.max(3, resources.coreCount() / CORES_PER_CARRIER);

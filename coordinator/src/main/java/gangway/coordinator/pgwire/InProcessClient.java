@@ -1,16 +1,16 @@
 package gangway.coordinator.pgwire;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import gangway.control.catalog.User;
-import gangway.coordinator.session.SessionStack;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.control.catalog.User;
+import gangway.coordinator.session.SessionStack;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An administrator's connection whose two ends are in this process, for the warm-up. Confined to one thread. */
 public final class InProcessClient implements AutoCloseable {
@@ -59,7 +59,8 @@ public final class InProcessClient implements AutoCloseable {
 
     private static void serveConnection(ClientSocket socket, SessionStack server) {
         try {
-            new ClientConnection(socket).serveClient(new StartupHandshake(server.sessions(), server.authenticator(), null));
+            new ClientConnection(socket)
+                    .serveClient(new StartupHandshake(server.sessions(), server.authenticator(), null));
         } catch (ClientDisconnectedException _) {
             // The client sends no Terminate message.
         } finally {
@@ -68,10 +69,15 @@ public final class InProcessClient implements AutoCloseable {
     }
 
     private void logIn() throws IOException {
-        byte[] parameters = ("user\0" + User.ADMINISTRATOR_NAME + "\0DateStyle\0ISO\0TimeZone\0UTC\0\0").getBytes(UTF_8);
+        byte[] parameters =
+                ("user\0" + User.ADMINISTRATOR_NAME + "\0DateStyle\0ISO\0TimeZone\0UTC\0\0").getBytes(UTF_8);
         int length = 2 * Integer.BYTES + parameters.length;
         socket.writeBytes(
-                ByteBuffer.allocate(length).putInt(length).putInt(StartupHandshake.PROTOCOL_VERSION).put(parameters).array(),
+                ByteBuffer.allocate(length)
+                        .putInt(length)
+                        .putInt(StartupHandshake.PROTOCOL_VERSION)
+                        .put(parameters)
+                        .array(),
                 length);
         awaitReadyForQuery();
     }
@@ -87,7 +93,9 @@ public final class InProcessClient implements AutoCloseable {
         do {
             message = reader.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES);
             if (message.getType() == 'E') {
-                throw new IOException(Stream.generate(message::readString).takeWhile(field -> !field.isEmpty()).collect(Collectors.joining(" ")));
+                throw new IOException(Stream.generate(message::readString)
+                        .takeWhile(field -> !field.isEmpty())
+                        .collect(Collectors.joining(" ")));
             }
         } while (message.getType() != 'Z');
     }

@@ -1,30 +1,33 @@
 package gangway.coordinator.session;
 
-import gangway.coordinator.state.SessionMemory;
-import gangway.coordinator.cluster.SegmentFetcher;
-import gangway.coordinator.state.CoordinatorServices;
-import gangway.coordinator.system.SystemTables;
-import gangway.coordinator.pgcatalog.PostgresCatalog;
-import gangway.coordinator.local.VirtualTables;
-import gangway.node.credentials.Credentials;
-import gangway.planner.Planner;
-import gangway.node.NodeConfig;
-import gangway.coordinator.security.Authenticator;
-import gangway.coordinator.activity.SessionDirectory;
-import gangway.coordinator.execution.QueryService;
-import gangway.rpc.RpcEndpoint;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.cluster.SegmentFetcher;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.local.VirtualTables;
+import gangway.coordinator.pgcatalog.PostgresCatalog;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.state.SessionMemory;
+import gangway.coordinator.system.SystemTables;
+import gangway.node.NodeConfig;
+import gangway.node.credentials.Credentials;
+import gangway.planner.Planner;
+import gangway.rpc.RpcEndpoint;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a coordinator between its client protocols and its {@link RpcEndpoint}. */
-public record SessionStack(Planner planner, 
-        QueryService queries, SessionDirectory directory, Authenticator authenticator, SessionManager sessions)
+public record SessionStack(
+        Planner planner,
+        QueryService queries,
+        SessionDirectory directory,
+        Authenticator authenticator,
+        SessionManager sessions)
         implements AutoCloseable {
     /** Creates the parts and starts {@code endpoint}. Logins need no password if {@code clientCredentials} is null. */
-    public static SessionStack start(
-            NodeConfig config, RpcEndpoint endpoint, @Nullable Credentials clientCredentials)
+    public static SessionStack start(NodeConfig config, RpcEndpoint endpoint, @Nullable Credentials clientCredentials)
             throws IOException {
         Planner planner = new Planner();
         QueryService queries = new QueryService(config, endpoint);

@@ -1,23 +1,22 @@
 package gangway.coordinator.warmup;
 
-import java.util.List;
-import gangway.control.catalog.User;
-import gangway.control.catalog.CatalogChange;
-import gangway.coordinator.cluster.ControlPlane;
-import java.util.concurrent.ExecutionException;
-import gangway.plan.catalog.TableDefinition;
-import gangway.coordinator.pgwire.InProcessClient;
-import gangway.coordinator.session.SessionStack;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.User;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.pgwire.InProcessClient;
+import gangway.coordinator.session.SessionStack;
 import gangway.node.NodeConfig;
 import gangway.node.idle.IdleThrottle;
+import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
-import gangway.rpc.codec.Codec;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -87,7 +86,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         resources.register(coordinator::close);
         ControlPlane controlPlane = coordinator.queries().getControlPlane();
         for (TableDefinition table : tables) {
-            CatalogChange creation = controlPlane.synchronizeCatalog().get().planTableCreation(table, User.ADMINISTRATOR_NAME);
+            CatalogChange creation =
+                    controlPlane.synchronizeCatalog().get().planTableCreation(table, User.ADMINISTRATOR_NAME);
             controlPlane.commitTransaction(List.of(creation), List.of()).get();
         }
         return coordinator;

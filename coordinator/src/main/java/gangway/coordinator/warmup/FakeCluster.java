@@ -1,40 +1,40 @@
 package gangway.coordinator.warmup;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchEncoder;
-import gangway.expression.value.DateTimes;
-import gangway.expression.SessionValues;
-import gangway.expression.text.TextCodec;
 import gangway.columnar.DataType;
-import gangway.control.ticket.WorkerGrant;
-import gangway.plan.node.PlanNodes;
-import gangway.plan.ScanAssignment;
-import gangway.rpc.stream.StreamId;
-import gangway.plan.OperatorStatistics;
-import gangway.rpc.query.SharedPlan;
-import gangway.plan.node.PlanNode;
-import gangway.rpc.query.TaskAssignment;
-import gangway.rpc.query.TaskReport;
-import gangway.rpc.query.QueryReport;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
-import gangway.control.catalog.WorkerIdentity;
-import gangway.transport.NodeAddress;
-import gangway.control.protocol.Timeouts;
-import gangway.rpc.query.WarmUpScript;
-import gangway.rpc.query.ConnectPeers;
-import gangway.control.protocol.WorkerMessage;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.WorkerGrant;
+import gangway.expression.SessionValues;
+import gangway.expression.text.TextCodec;
+import gangway.expression.value.DateTimes;
 import gangway.node.NodeConfig;
-import gangway.rpc.RpcEndpoint;
 import gangway.node.NodeTimer;
-import gangway.control.manager.ManagerController;
-import com.google.common.collect.Lists;
+import gangway.plan.OperatorStatistics;
+import gangway.plan.ScanAssignment;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SharedPlan;
+import gangway.rpc.query.TaskAssignment;
+import gangway.rpc.query.TaskReport;
+import gangway.rpc.query.WarmUpScript;
+import gangway.rpc.stream.StreamId;
 import gangway.rpc.stream.StreamMessage.EndMarker;
 import gangway.rpc.stream.StreamMessage.StreamData;
+import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +76,8 @@ final class FakeCluster implements AutoCloseable {
     private synchronized void onTick() {
         manager.onTick(NodeTimer.readClockMillis());
         for (int index = 0; index < WORKER_COUNT; index++) {
-            WorkerIdentity identity = WarmUpPlanner.createWorkerIdentity(index, getAddress().toString());
+            WorkerIdentity identity =
+                    WarmUpPlanner.createWorkerIdentity(index, getAddress().toString());
             handleMessage(getAddress(), new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, null));
         }
     }
@@ -98,19 +99,37 @@ final class FakeCluster implements AutoCloseable {
         List<TaskReport> tasks = new ArrayList<>();
         StreamData result = null;
         for (TaskAssignment task : start.tasks()) {
-            PlanNode root = SharedPlan.CODEC.decode(start.encodedPlan()).stageRoots().get(task.stageId());
-            tasks.add(new TaskReport(task.stageId(), 1, 0, 0, 0, 0, 0, 0, listScans(task, root), null, List.of(OperatorStatistics.NONE)));
+            PlanNode root =
+                    SharedPlan.CODEC.decode(start.encodedPlan()).stageRoots().get(task.stageId());
+            tasks.add(new TaskReport(
+                    task.stageId(),
+                    1,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    listScans(task, root),
+                    null,
+                    List.of(OperatorStatistics.NONE)));
             if (Ints.contains(task.output().peerIndexes(), StreamId.COORDINATOR)) {
                 result = createResult(start.grant(), task, root.getOutputTypes());
             }
         }
-        return new QueryReport(start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result);
+        return new QueryReport(
+                start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result);
     }
 
     private static List<ScanAssignment> listScans(TaskAssignment task, PlanNode root) {
         List<PlanNode.TableScan> nodes = PlanNodes.findNodes(root, PlanNode.TableScan.class);
-        return Lists.transform(task.scans(), scan -> new ScanAssignment(
-                scan.scanId(), Iterables.find(nodes, node -> node.scanId() == scan.scanId()).tableId(), scan.shards()));
+        return Lists.transform(
+                task.scans(),
+                scan -> new ScanAssignment(
+                        scan.scanId(),
+                        Iterables.find(nodes, node -> node.scanId() == scan.scanId())
+                                .tableId(),
+                        scan.shards()));
     }
 
     private static StreamData createResult(WorkerGrant grant, TaskAssignment task, List<DataType> types) {

@@ -1,12 +1,12 @@
 package gangway.coordinator.warmup;
 
-import gangway.control.catalog.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.coordinator.ddl.TableDefinitions;

@@ -1,13 +1,13 @@
 package gangway.coordinator.warmup;
 
-import gangway.coordinator.pgwire.InProcessClient;
-import gangway.planner.Planner;
-import gangway.coordinator.session.SessionStack;
-import com.google.common.io.Closer;
-import gangway.node.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
+import gangway.coordinator.pgwire.InProcessClient;
+import gangway.coordinator.session.SessionStack;
+import gangway.node.NodeConfig;
+import gangway.planner.Planner;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -122,7 +122,8 @@ public final class ProcessCluster implements AutoCloseable {
                     "JAVA_HOME=" + System.getProperty("java.home"),
                     HOME.resolve("bin/run-node").toString(),
                     HOME.resolve("cli/target/lib").toString(),
-                    role == NodeRole.WORKER ? "shared-core-worker" : role.toString()));
+                    role.toString(),
+                    "shared-core"));
             command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms64m", "-Xmx1g"));
             command.addAll(shape.jvmOptions());
             command.addAll(List.of("--", "--managers=" + managers, "--port=" + port));
