@@ -87,7 +87,7 @@ record BitPacking(long base, int unit, int bitCount) {
     private void packBits(long[] values, int count, int firstBit, int width, byte[] target, int offset) {
         int wordCount = countWords(count, width);
         int rightShift = firstBit + Integer.numberOfTrailingZeros(unit);
-        long inverse = invertOddPart(unit);
+        long inverse = ExactDivisor.of(unit).inverse();
         for (int shift = 0, start = 0; width > 0 && start < count; shift += width, start += wordCount) {
             BitFieldLoops.packField(
                     values,
@@ -126,12 +126,9 @@ record BitPacking(long base, int unit, int bitCount) {
         return width == 0 ? 0 : Math.ceilDiv(count, Math.min(MAX_FIELD_COUNT, Long.SIZE / width));
     }
 
-    /**
-     * Returns the bitwise OR of the distances divided by {@code unit}. Multiplying by the modular inverse divides a
-     * multiple exactly, and turns any other distance into a number above {@code 2^64 / unit}.
-     */
+    /** Returns the bitwise OR of the distances divided by {@code unit}, which is huge unless it divides them all. */
     private static long combineQuotients(long[] values, int count, long base, int unit) {
-        long inverse = invertOddPart(unit);
+        long inverse = ExactDivisor.of(unit).inverse();
         int shift = Integer.numberOfTrailingZeros(unit);
         long allBits = 0;
         for (int index = 0; index < count; index++) {
@@ -140,15 +137,7 @@ record BitPacking(long base, int unit, int bitCount) {
         return Long.rotateRight(allBits, shift);
     }
 
-    /** Returns the inverse modulo 2^64 of the greatest odd divisor. Each step of Newton's method doubles the valid bits. */
-    private static long invertOddPart(int unit) {
-        long odd = (long) unit >>> Integer.numberOfTrailingZeros(unit);
-        long inverse = odd;
-        while (odd * inverse != 1) {
-            inverse *= 2 - odd * inverse;
-        }
-        return inverse;
-    }
+    
 
     private static int countBits(long unsigned) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsigned);

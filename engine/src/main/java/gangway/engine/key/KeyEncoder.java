@@ -2,13 +2,14 @@ package gangway.engine.key;
 
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 
 /** Maps the values of one key column to 64-bit codes that are equal exactly if the values are. Not thread-safe. */
 public interface KeyEncoder {
     static KeyEncoder create(DataType type) {
         return switch (type.getRepresentation()) {
-            case LONG, DOUBLE -> new PrimitiveKeyEncoder();
+            case LONG, DOUBLE -> type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ ? new TimestampKeyEncoder() : new PrimitiveKeyEncoder();
             case TEXT -> new TextKeyEncoder();
             case NUMERIC, OBJECT -> new ObjectKeyEncoder(type);
         };
@@ -17,7 +18,12 @@ public interface KeyEncoder {
     /** Returns the codes of the first {@code rowCount} rows, valid until the next call. */
     LongVector encodeValues(Vector values, int rowCount);
 
-    /** Returns an encoder for another thread. It gives all values that this encoder has not seen one unused code. */
+    /** Returns the integers or strings of the first {@code rowCount} codes, which it may overwrite. Valid until the next call. */
+    default Vector decodeValues(LongVector encoded, int rowCount) {
+        return encoded;
+    }
+
+/** Returns an encoder for another thread. It gives all values that this encoder has not seen one unused code. */
     KeyEncoder createReadOnlyView();
 
     default long getRetainedBytes() {

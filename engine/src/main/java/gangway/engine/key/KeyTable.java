@@ -186,7 +186,7 @@ public final class KeyTable implements KeyNumbering {
             } else {
                 LongVector codes = fields.unpackCodes(requireNonNull(layout), columnIndex, words, startIndex, count);
                 keys[columnIndex] =
-                        encoders[columnIndex] instanceof TextKeyEncoder text ? text.decodeValues(codes, count) : codes;
+                        encoders[columnIndex].decodeValues(codes, count);
             }
         }
         return keys;

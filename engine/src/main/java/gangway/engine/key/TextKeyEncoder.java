@@ -67,7 +67,7 @@ public final class TextKeyEncoder implements KeyEncoder {
         return outputDictionary;
     }
 
-    /** Returns the strings of the first {@code rowCount} codes, valid until the next call. */
+    @Override public
     Vector decodeValues(LongVector encoded, int rowCount) {
         outputCodes = Buffers.ensureCapacity(outputCodes, rowCount);
         Codes.narrowCodes(encoded.values(), rowCount, outputCodes);

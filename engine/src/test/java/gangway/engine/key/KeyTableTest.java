@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +48,23 @@ class KeyTableTest {
         }
     }
 
-    /** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
+    @Test
+    void restoresAnyTimestampAfterABatchOfWholeDays() {
+        List<DataType> types = List.of(DataType.TIMESTAMP);
+        long day = 86_400_000_000L;
+        List<List<Long>> keys = LongStream.of(20_000 * day, 0, -day, day + 1, 8192, -1, Long.MAX_VALUE, Long.MIN_VALUE)
+                .mapToObj(List::of)
+                .toList();
+        KeyTable table = new KeyTable(types);
+
+        for (int count : new int[] {3, keys.size()}) {
+            table.insertKeys(Batch.fromRows(types, keys).columns(), count, new int[count]);
+        }
+
+        assertThat(new Batch(table.getKeyCount(), table.getKeys(0, table.getKeyCount())).toRows(types)).isEqualTo(keys);
+    }
+
+/** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void keepsIdsAcrossLayoutChanges(int seed) {
