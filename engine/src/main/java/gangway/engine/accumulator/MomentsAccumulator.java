@@ -150,11 +150,25 @@ final class MomentsAccumulator implements MergeableAccumulator {
     }
 
     private void loadState(int group) {
-        System.arraycopy(states, group * stateLength, state, 0, stateLength);
+        copyState(states, group * stateLength, state, 0);
     }
 
     private void storeState(int group) {
-        System.arraycopy(state, 0, states, group * stateLength, stateLength);
+        copyState(state, 0, states, group * stateLength);
+    }
+
+    /** A vector copy would stall on the scalar stores before it. */
+    private void copyState(double[] source, int sourceOffset, double[] target, int targetOffset) {
+        copyTriple(source, sourceOffset, target, targetOffset);
+        if (isPair) {
+            copyTriple(source, sourceOffset + SUM_Y, target, targetOffset + SUM_Y);
+        }
+    }
+
+    private static void copyTriple(double[] source, int sourceOffset, double[] target, int targetOffset) {
+        target[targetOffset] = source[sourceOffset];
+        target[targetOffset + 1] = source[sourceOffset + 1];
+        target[targetOffset + 2] = source[sourceOffset + 2];
     }
 
     private void addOther(int group) {

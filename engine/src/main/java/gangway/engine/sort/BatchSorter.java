@@ -3,6 +3,7 @@ package gangway.engine.sort;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -35,7 +36,9 @@ public final class BatchSorter {
     /** Strings that tie in this many images are compared directly, which bounds the recursion depth. */
     private static final int MAX_TEXT_DEPTH = 16;
 
-    private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
+    private static final int MIN_PREFETCHED_BYTES = 1 << 20;
+    private static final int PREFETCHED_ROW_COUNT = 256;
+private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
 
     /** Restricts a sort to the runs that overlap a range of positions, and have more than {@code maxSkippedLength} rows. */
     record Scope(int startPosition, int endPosition, int maxSkippedLength) {}
@@ -153,7 +156,8 @@ public final class BatchSorter {
         } else if (!trySortByWideImages(column, inversion)) {
             TextRows text =
                     column instanceof TextVector || column instanceof DictionaryVector ? TextRows.of(column) : null;
-            for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.findTie(end)) {
+            int prefetchedEnd = 0;
+for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.findTie(end)) {
                 end = runs.findNextStart(start + 1);
                 if (column.isNull(rows[start]) || !isInScope(start, end)) {
                     continue;
@@ -161,10 +165,33 @@ public final class BatchSorter {
                 if (text == null) {
                     sortByComparison(key, start, end);
                 } else {
+                    if (start >= prefetchedEnd && text.bytes().length >= MIN_PREFETCHED_BYTES) {
+                        prefetchedEnd = prefetchTexts(text, start);
+                    }
                     sortText(key, text, start, end, 0, 0);
                 }
             }
         }
+    }
+
+    /** Loads the strings of the next few runs in loops without a branch, so that their cache misses overlap. Returns their end. */
+    private int prefetchTexts(TextRows text, int firstStart) {
+        int[] offsets = new int[PREFETCHED_ROW_COUNT];
+        int rowCount = 0;
+        int end = firstStart;
+        for (int start = firstStart; start < scope.endPosition && rowCount < offsets.length; start = runs.findTie(end)) {
+            end = runs.findNextStart(start + 1);
+            int length = Math.min(end - start, offsets.length - rowCount);
+            System.arraycopy(rows, start, offsets, rowCount, length);
+            rowCount += length;
+        }
+        for (int index = 0; index < rowCount; index++) {
+            offsets[index] = text.getStart(offsets[index]);
+        }
+        for (int index = 0; index < rowCount; index++) {
+            images[firstStart] |= ByteWords.readWord(text.bytes(), offsets[index]);
+        }
+        return end;
     }
 
     private int findFirstTie() {

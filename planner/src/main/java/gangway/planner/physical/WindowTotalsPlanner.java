@@ -24,7 +24,7 @@ final class WindowTotalsPlanner {
     /** An exchange of fewer rows costs less than the additional stages. */
     private static final double MIN_ROW_COUNT = 100_000;
 
-    private static final double MIN_ROWS_PER_BROADCAST_TOTAL = 16;
+    private static final double MIN_ROWS_PER_BROADCAST_TOTAL = 6;
 
     private WindowTotalsPlanner() {}
 
