@@ -6,71 +6,67 @@ import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** Compares many short strings without a branch on their length. */
+/**
+ * Compares the first bytes of many strings, and leaves the undecided rows to the caller. The loops have no branch for rare
+ * cases: the first such case would discard the compiled code, without which vector operations are very slow.
+ */
 public final class ComparisonLoops {
-    private static final int SHORT_RANGE_BYTES = 64;
+    private static final int PREFIX_BYTES = 64;
 
     private ComparisonLoops() {}
 
-    /** Writes for each of the first {@code count} {@code rows} a number whose sign is its order relative to {@code bound}. */
-    public static void compareRows(byte[] bytes, int[] offsets, int[] rows, int count, byte[] bound, long[] orders) {
-        byte[] padded = Arrays.copyOf(bound, SHORT_RANGE_BYTES);
-        int lastStart = Lanes.getLoopBound(count) == 0 ? -1 : bytes.length - BYTES.length();
-        for (int index = 0; index < count; index++) {
-            int start = offsets[rows[index]];
-            int end = offsets[rows[index] + 1];
-            int mismatch = start > lastStart
-                    ? Long.SIZE
-                    : Long.numberOfTrailingZeros(ByteVector.fromArray(BYTES, bytes, start)
-                            .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, padded, 0))
-                            .toLong());
-            orders[index] = mismatch < Math.min(Long.SIZE, Math.min(end - start, bound.length))
-                    ? Byte.compareUnsigned(bytes[start + mismatch], padded[mismatch])
-                    : Arrays.compareUnsigned(bytes, start, end, bound, 0, bound.length);
+    /**
+     * Removes from the first {@code count} {@code indexes} most of those that select equal rows from {@code leftRows} and
+     * {@code rightRows}, and no others. Returns the remaining count.
+     */
+    public static int removeEqualRows(
+            byte[] left, int[] leftOffsets, int[] leftRows, byte[] right, int[] rightOffsets, long[] rightRows, int[] indexes, int count) {
+        int bound = countVectorRows(Math.min(left.length, right.length), count);
+        int keptCount = 0;
+        for (int position = 0; position < bound; position++) {
+            int index = indexes[position];
+            int rightRow = (int) rightRows[index];
+            int leftStart = Math.min(leftOffsets[leftRows[index]], left.length - PREFIX_BYTES);
+            int rightStart = Math.min(rightOffsets[rightRow], right.length - PREFIX_BYTES);
+            int length = leftOffsets[leftRows[index] + 1] - leftOffsets[leftRows[index]];
+            long differences = 0;
+            for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
+                differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
+                                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
+                                .toLong() << part;
+            }
+            int rangeDifference = (length ^ (rightOffsets[rightRow + 1] - rightStart)) | (leftStart ^ leftOffsets[leftRows[index]]) | (rightStart ^ rightOffsets[rightRow]);
+            indexes[keptCount] = index;
+            keptCount += (-rangeDifference | (Long.numberOfTrailingZeros(differences) - length)) >>> 31;
         }
+        return keptCount + count - bound;
     }
 
     /**
-     * Returns the first position of {@code indexes} from {@code start} that selects different rows from {@code leftRows}
-     * and {@code rightRows}, or {@code end}.
+     * Writes for each of the first {@code count} {@code rows} a number whose sign is its order relative to {@code limit},
+     * or 0 if that is undecided.
      */
-    public static int findDifferentRow(
-            byte[] left,
-            int[] leftOffsets,
-            int[] leftRows,
-            byte[] right,
-            int[] rightOffsets,
-            long[] rightRows,
-            int[] indexes,
-            int start,
-            int end) {
-        int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
-        for (int position = start; position < end; position++) {
-            int index = indexes[position];
-            int rightRow = (int) rightRows[index];
-            int leftStart = leftOffsets[leftRows[index]];
-            int rightStart = rightOffsets[rightRow];
-            int length = leftOffsets[leftRows[index] + 1] - leftStart;
-            if (length != rightOffsets[rightRow + 1] - rightStart) {
-                return position;
+    public static void compareRows(byte[] bytes, int[] offsets, int[] rows, int count, byte[] limit, long[] orders) {
+        byte[] padded = Arrays.copyOf(limit, PREFIX_BYTES);
+        int bound = countVectorRows(bytes.length, count);
+        for (int index = 0; index < bound; index++) {
+            int start = Math.min(offsets[rows[index]], bytes.length - PREFIX_BYTES);
+            int length = Math.min(offsets[rows[index] + 1] - start, limit.length);
+            long differences = Long.MIN_VALUE;
+            for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
+                differences |= ByteVector.fromArray(BYTES, bytes, start + part)
+                                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, padded, part))
+                                .toLong() << part;
             }
-            if (length < maxLength
-                    && leftStart <= left.length - SHORT_RANGE_BYTES
-                    && rightStart <= right.length - SHORT_RANGE_BYTES) {
-                long differences = 0;
-                for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
-                    differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
-                                    .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
-                                    .toLong()
-                            << part;
-                }
-                if (Long.numberOfTrailingZeros(differences) < length) {
-                    return position;
-                }
-            } else if (!Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length)) {
-                return position;
-            }
+            int mismatch = Long.numberOfTrailingZeros(differences);
+            int decidedMask = ((mismatch - length) & (offsets[rows[index]] - start - 1)) >> 31;
+            orders[index] = ((bytes[start + mismatch] & 0xFF) - (padded[mismatch] & 0xFF)) & decidedMask;
         }
-        return end;
+        Arrays.fill(orders, bound, count, 0);
+    }
+
+    /** Returns {@code count}, or 0 if the array or the processor's vectors are too short. */
+    private static int countVectorRows(int arrayLength, int count) {
+        return count & ((PREFIX_BYTES - 1 - Lanes.getLoopBound(arrayLength)) >> 31);
     }
 }

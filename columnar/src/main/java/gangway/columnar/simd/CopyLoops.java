@@ -24,7 +24,7 @@ public final class CopyLoops {
         for (int index = start; index < end; index++) {
             int offset = sourceOffsets[rows[index]];
             int length = sourceOffsets[rows[index] + 1] - offset;
-            if (length < maxLength && offset <= source.length - SHORT_RANGE_BYTES) {
+            if (((maxLength - 1 - length) | (source.length - SHORT_RANGE_BYTES - offset)) >= 0) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     ByteVector.fromArray(BYTES, source, offset + part).intoArray(target, targetOffsets[index] + part);
                 }
@@ -55,9 +55,7 @@ public final class CopyLoops {
             int length = sourceOffsets[row + 1] - start;
             // The JIT does not inline a method with vector operations that it has already compiled, and a call costs
             // more than the copy.
-            if (length < maxLength
-                    && start <= source.length - SHORT_RANGE_BYTES
-                    && end <= target.length - SHORT_RANGE_BYTES) {
+            if (((maxLength - 1 - length) | (source.length - SHORT_RANGE_BYTES - start) | (target.length - SHORT_RANGE_BYTES - end)) >= 0) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
                 }

@@ -206,7 +206,8 @@ final class GroupTable {
 
     /** Passes the state rows to {@code consumer}, and releases the table. */
     void moveGroups(Driver driver, Consumer<Batch> consumer) {
-        emitGroups(driver, consumer);
+        memory.shrink(getGroupBytes() + getValueBytes());
+emitGroups(driver, consumer);
         release();
     }
 

@@ -15,10 +15,10 @@ import java.util.Arrays;
  * Numbers distinct strings from 0. Several threads may find strings while none inserts.
  *
  * <p>A batch is first looked up by its hashes alone, and compared afterwards, so that each loop is short and its cache
- * misses overlap. The rare row whose hash belongs to another string is then looked up again.
+ * misses overlap. A long string, or one whose hash belongs to another, is then looked up again.
  */
 final class StringTable {
-    private static final int MAX_SPARSE_SLOT_COUNT = 1 << 15;
+    private static final int MAX_SPARSE_SLOT_COUNT = 1 << 14;
 
     private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
     private TextVector strings;
@@ -73,9 +73,8 @@ final class StringTable {
         } else {
             matchCount = findHashes(slots, hashes, count, ids, matches);
         }
-        for (int position = findMismatch(source, rowIndexes, ids, matches, 0, matchCount);
-                position < matchCount;
-                position = findMismatch(source, rowIndexes, ids, matches, position + 1, matchCount)) {
+        int undecidedCount = ComparisonLoops.removeEqualRows(source.bytes(), source.offsets(), rowIndexes, strings.bytes(), strings.offsets(), ids, matches, matchCount);
+        for (int position = 0; position < undecidedCount; position++) {
             int index = matches[position];
             int slotIndex = findSlot(source, rowIndexes[index], hashes[index]);
             if (insertsAbsent && slots[slotIndex] == HashSlots.EMPTY) {
@@ -103,7 +102,7 @@ final class StringTable {
         // A small table is kept sparse, because each collision is a mispredicted branch.
         int slotCount = Math.max(2 * stringCount, (int) Math.min(MAX_SPARSE_SLOT_COUNT, 8L * getSize()));
         if (slotCount > slots.length) {
-            slots = HashSlots.resizeSlots(slots, IntMath.ceilingPowerOfTwo(slotCount));
+            slots = HashSlots.resizeSlots(slots, Math.max(IntMath.ceilingPowerOfTwo(slotCount), Math.min(4 * slots.length, MAX_SPARSE_SLOT_COUNT)));
         }
     }
 
@@ -112,19 +111,7 @@ final class StringTable {
         strings = (TextVector) builder.build();
     }
 
-    /** Returns the first position of {@code matches} from {@code start} whose id is that of another string, or {@code end}. */
-    private int findMismatch(TextVector source, int[] rowIndexes, long[] ids, int[] matches, int start, int end) {
-        return ComparisonLoops.findDifferentRow(
-                source.bytes(),
-                source.offsets(),
-                rowIndexes,
-                strings.bytes(),
-                strings.offsets(),
-                ids,
-                matches,
-                start,
-                end);
-    }
+    
 
     private int findSlot(TextVector source, int rowIndex, int hash) {
         int slotIndex = hash >>> HashSlots.getShift(slots);

@@ -12,7 +12,14 @@ final class TaskMemory {
     /** These remainders are free, so that an ordinary task runs even while other queries hold all memory. */
     private static final long FREE_BYTES_PER_DRIVER = 1 << 20;
 
-    private final TaskContext context;
+    /** Reserved ahead of any large structure, so that the buffers that emit or spill it do not find the memory taken. */
+    private static final long PREPAID_BYTES_PER_DRIVER = 2 << 20;
+
+private final TaskContext context;
+private int driverCount;
+
+    /** The least charge for the remainders. */
+private long prepaidBytes;
     private long reservedBytes;
     /** Negative while free bytes are left. */
     private long remainderBytes;
@@ -21,15 +28,21 @@ final class TaskMemory {
         this.context = context;
     }
 
-    void addDriver() {
+    synchronized void addDriver() {
+driverCount++;
         adjustBytes(0, -FREE_BYTES_PER_DRIVER);
     }
 
     synchronized boolean tryReserve(long byteCount, boolean mayOverdraw) {
         Quota quota = context.getMemoryQuota();
-        boolean isGranted = mayOverdraw ? quota.tryOverdraw(byteCount) : quota.tryReserve(byteCount);
-        reservedBytes += isGranted ? byteCount : 0;
-        return isGranted;
+        long newPrepaidBytes = mayOverdraw ? prepaidBytes : driverCount * PREPAID_BYTES_PER_DRIVER;
+        long increase = byteCount + Math.max(0, newPrepaidBytes - computeCharge(remainderBytes));
+        if (!(mayOverdraw ? quota.tryOverdraw(increase) : quota.tryReserve(increase))) {
+            return false;
+        }
+        reservedBytes += increase;
+        prepaidBytes = newPrepaidBytes;
+        return true;
     }
 
     /** Changes the granules and the remainders by two amounts of any sign, or throws SQLSTATE 53200. */
@@ -53,7 +66,6 @@ final class TaskMemory {
         remainderBytes = 0;
     }
 
-    private static long computeCharge(long remainderBytes) {
-        return Math.max(0, remainderBytes) & -GRANULE_BYTES;
+    private long computeCharge(long byteCount) { return Math.max(prepaidBytes, byteCount) & -GRANULE_BYTES;
     }
 }
