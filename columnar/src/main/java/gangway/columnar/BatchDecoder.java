@@ -86,6 +86,7 @@ public final class BatchDecoder {
             Arrays.fill(nulls, true);
             if (tag == BatchEncoder.NULL_LONGS) {
                 longs = Buffers.ensureCapacity(longs, rowCount);
+                Arrays.fill(longs, 0, rowCount, 0); // They may be dictionary codes, which must stay in range.
                 return new LongVector(longs, nulls);
             }
             if (tag == BatchEncoder.NULL_DOUBLES) {

@@ -137,8 +137,6 @@ record BitPacking(long base, int unit, int bitCount) {
         return Long.rotateRight(allBits, shift);
     }
 
-    
-
     private static int countBits(long unsigned) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
     }

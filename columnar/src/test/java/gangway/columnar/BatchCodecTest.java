@@ -65,6 +65,18 @@ class BatchCodecTest {
         assertThat(page.length).isLessThan(1000 + 11 * Math.min(usedCount, codes.length));
     }
 
+    @Test
+    void leavesNoEarlierValueInAColumnOfNulls() {
+        long[] values = {7, 9};
+        var _ = decoder.decodeBatch(encoder.encodeBatch(new Batch(2, new LongVector(values, null))));
+
+        Batch decoded = decoder.decodeBatch(encoder.encodeBatch(
+                new Batch(2, new LongVector(new long[2], new boolean[] {true, true}))));
+
+        assertThat(((LongVector) decoded.getColumn(0)).values()).startsWith(0, 0);
+        assertThat(ConstantVectors.isConstantNull(decoded.getColumn(0))).isTrue();
+    }
+
     private Dictionary transferDictionary(String firstEntry, String secondEntry) {
         List<DataType> types = List.of(DataType.TEXT);
         Batch entries = Batch.fromRows(types, List.of(List.of(firstEntry), List.of(secondEntry)));

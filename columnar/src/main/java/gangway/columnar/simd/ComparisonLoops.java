@@ -20,7 +20,14 @@ public final class ComparisonLoops {
      * {@code rightRows}, and no others. Returns the remaining count.
      */
     public static int removeEqualRows(
-            byte[] left, int[] leftOffsets, int[] leftRows, byte[] right, int[] rightOffsets, long[] rightRows, int[] indexes, int count) {
+            byte[] left,
+            int[] leftOffsets,
+            int[] leftRows,
+            byte[] right,
+            int[] rightOffsets,
+            long[] rightRows,
+            int[] indexes,
+            int count) {
         int bound = countVectorRows(Math.min(left.length, right.length), count);
         int keptCount = 0;
         for (int position = 0; position < bound; position++) {
@@ -33,9 +40,12 @@ public final class ComparisonLoops {
             for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
                 differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
                                 .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
-                                .toLong() << part;
+                                .toLong()
+                        << part;
             }
-            int rangeDifference = (length ^ (rightOffsets[rightRow + 1] - rightStart)) | (leftStart ^ leftOffsets[leftRows[index]]) | (rightStart ^ rightOffsets[rightRow]);
+            int rangeDifference = (length ^ (rightOffsets[rightRow + 1] - rightStart))
+                    | (leftStart ^ leftOffsets[leftRows[index]])
+                    | (rightStart ^ rightOffsets[rightRow]);
             indexes[keptCount] = index;
             keptCount += (-rangeDifference | (Long.numberOfTrailingZeros(differences) - length)) >>> 31;
         }
@@ -56,11 +66,12 @@ public final class ComparisonLoops {
             for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
                 differences |= ByteVector.fromArray(BYTES, bytes, start + part)
                                 .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, padded, part))
-                                .toLong() << part;
+                                .toLong()
+                        << part;
             }
             int mismatch = Long.numberOfTrailingZeros(differences);
             int decidedMask = ((mismatch - length) & (offsets[rows[index]] - start - 1)) >> 31;
-            orders[index] = ((bytes[start + mismatch] & 0xFF) - (padded[mismatch] & 0xFF)) & decidedMask;
+            orders[index] = ((bytes[start + mismatch] & 0xFFL) - (padded[mismatch] & 0xFF)) & decidedMask;
         }
         Arrays.fill(orders, bound, count, 0);
     }

@@ -55,7 +55,10 @@ public final class CopyLoops {
             int length = sourceOffsets[row + 1] - start;
             // The JIT does not inline a method with vector operations that it has already compiled, and a call costs
             // more than the copy.
-            if (((maxLength - 1 - length) | (source.length - SHORT_RANGE_BYTES - start) | (target.length - SHORT_RANGE_BYTES - end)) >= 0) {
+            if (((maxLength - 1 - length)
+                            | (source.length - SHORT_RANGE_BYTES - start)
+                            | (target.length - SHORT_RANGE_BYTES - end))
+                    >= 0) {
                 for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
                     ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
                 }

@@ -23,7 +23,8 @@ class ComparisonLoopsTest {
     void decidesOnlyWhatAByteComparisonConfirms(int seed) {
         Random random = new Random(seed);
         List<String> texts = random.ints(ROW_COUNT, 0, 3)
-                .mapToObj(extra -> "x".repeat(2 * seed) + List.of("a", "é").get(random.nextInt(2)).repeat(extra))
+                .mapToObj(extra -> "x".repeat(2 * seed)
+                        + List.of("a", "é").get(random.nextInt(2)).repeat(extra))
                 .toList();
         byte[] bytes = String.join("", texts).getBytes(UTF_8);
         int[] offsets = new int[ROW_COUNT + 1];
@@ -35,13 +36,18 @@ class ComparisonLoopsTest {
         int[] indexes = rows.clone();
         long[] orders = new long[ROW_COUNT];
 
-        int keptCount = ComparisonLoops.removeEqualRows(bytes, offsets, rows, bytes, offsets, otherRows, indexes, ROW_COUNT);
-        ComparisonLoops.compareRows(bytes, offsets, rows, ROW_COUNT, texts.getFirst().getBytes(UTF_8), orders);
+        int keptCount =
+                ComparisonLoops.removeEqualRows(bytes, offsets, rows, bytes, offsets, otherRows, indexes, ROW_COUNT);
+        ComparisonLoops.compareRows(
+                bytes, offsets, rows, ROW_COUNT, texts.getFirst().getBytes(UTF_8), orders);
 
         assertThat(Arrays.copyOf(indexes, keptCount))
-                .contains(Arrays.stream(rows).filter(row -> !texts.get(row).equals(texts.get((int) otherRows[row]))).toArray());
+                .contains(Arrays.stream(rows)
+                        .filter(row -> !texts.get(row).equals(texts.get((int) otherRows[row])))
+                        .toArray());
         for (int row : rows) {
-            assertThat(Long.signum(orders[row])).isIn(0, Integer.signum(texts.get(row).compareTo(texts.getFirst())));
+            assertThat(Long.signum(orders[row]))
+                    .isIn(0, Integer.signum(texts.get(row).compareTo(texts.getFirst())));
         }
     }
 }

@@ -207,7 +207,7 @@ final class GroupTable {
     /** Passes the state rows to {@code consumer}, and releases the table. */
     void moveGroups(Driver driver, Consumer<Batch> consumer) {
         memory.shrink(getGroupBytes() + getValueBytes());
-emitGroups(driver, consumer);
+        emitGroups(driver, consumer);
         release();
     }
 

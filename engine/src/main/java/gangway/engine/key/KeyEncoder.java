@@ -9,7 +9,10 @@ import gangway.columnar.Vector;
 public interface KeyEncoder {
     static KeyEncoder create(DataType type) {
         return switch (type.getRepresentation()) {
-            case LONG, DOUBLE -> type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ ? new TimestampKeyEncoder() : new PrimitiveKeyEncoder();
+            case LONG, DOUBLE ->
+                type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ
+                        ? new TimestampKeyEncoder()
+                        : new PrimitiveKeyEncoder();
             case TEXT -> new TextKeyEncoder();
             case NUMERIC, OBJECT -> new ObjectKeyEncoder(type);
         };
@@ -23,7 +26,7 @@ public interface KeyEncoder {
         return encoded;
     }
 
-/** Returns an encoder for another thread. It gives all values that this encoder has not seen one unused code. */
+    /** Returns an encoder for another thread. It gives all values that this encoder has not seen one unused code. */
     KeyEncoder createReadOnlyView();
 
     default long getRetainedBytes() {

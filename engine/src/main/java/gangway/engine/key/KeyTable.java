@@ -185,8 +185,7 @@ public final class KeyTable implements KeyNumbering {
                 keys[columnIndex] = slice.build();
             } else {
                 LongVector codes = fields.unpackCodes(requireNonNull(layout), columnIndex, words, startIndex, count);
-                keys[columnIndex] =
-                        encoders[columnIndex].decodeValues(codes, count);
+                keys[columnIndex] = encoders[columnIndex].decodeValues(codes, count);
             }
         }
         return keys;

@@ -10,7 +10,7 @@ final class PrimitiveKeyEncoder implements KeyEncoder {
     /** The bits of a NaN that is not canonical. No float has bits near them, so those codes are free for integers. */
     private static final long UNUSED_BITS = 0x7FF4_0000_0000_0000L;
 
-private long[] codes = {};
+    private long[] codes = {};
 
     @Override
     public LongVector encodeValues(Vector values, int rowCount) {

@@ -73,7 +73,15 @@ final class StringTable {
         } else {
             matchCount = findHashes(slots, hashes, count, ids, matches);
         }
-        int undecidedCount = ComparisonLoops.removeEqualRows(source.bytes(), source.offsets(), rowIndexes, strings.bytes(), strings.offsets(), ids, matches, matchCount);
+        int undecidedCount = ComparisonLoops.removeEqualRows(
+                source.bytes(),
+                source.offsets(),
+                rowIndexes,
+                strings.bytes(),
+                strings.offsets(),
+                ids,
+                matches,
+                matchCount);
         for (int position = 0; position < undecidedCount; position++) {
             int index = matches[position];
             int slotIndex = findSlot(source, rowIndexes[index], hashes[index]);
@@ -102,7 +110,9 @@ final class StringTable {
         // A small table is kept sparse, because each collision is a mispredicted branch.
         int slotCount = Math.max(2 * stringCount, (int) Math.min(MAX_SPARSE_SLOT_COUNT, 8L * getSize()));
         if (slotCount > slots.length) {
-            slots = HashSlots.resizeSlots(slots, Math.max(IntMath.ceilingPowerOfTwo(slotCount), Math.min(4 * slots.length, MAX_SPARSE_SLOT_COUNT)));
+            slots = HashSlots.resizeSlots(
+                    slots,
+                    Math.max(IntMath.ceilingPowerOfTwo(slotCount), Math.min(4 * slots.length, MAX_SPARSE_SLOT_COUNT)));
         }
     }
 
@@ -110,8 +120,6 @@ final class StringTable {
         builder.appendSelected(source.withNulls(null), rowIndexes, offset, count);
         strings = (TextVector) builder.build();
     }
-
-    
 
     private int findSlot(TextVector source, int rowIndex, int hash) {
         int slotIndex = hash >>> HashSlots.getShift(slots);

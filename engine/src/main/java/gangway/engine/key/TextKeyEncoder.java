@@ -67,8 +67,8 @@ public final class TextKeyEncoder implements KeyEncoder {
         return outputDictionary;
     }
 
-    @Override public
-    Vector decodeValues(LongVector encoded, int rowCount) {
+    @Override
+    public Vector decodeValues(LongVector encoded, int rowCount) {
         outputCodes = Buffers.ensureCapacity(outputCodes, rowCount);
         Codes.narrowCodes(encoded.values(), rowCount, outputCodes);
         boolean[] nulls = encoded.nulls();

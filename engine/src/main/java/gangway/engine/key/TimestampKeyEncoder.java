@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimestampKeyEncoder implements KeyEncoder {
     private static final ImmutableList<ExactDivisor> UNITS = ImmutableList.of(
-            ExactDivisor.of(TimeUnit.DAYS.toMicros(1)), ExactDivisor.of(TimeUnit.HOURS.toMicros(1)), ExactDivisor.of(1));
+            ExactDivisor.of(TimeUnit.DAYS.toMicros(1)),
+            ExactDivisor.of(TimeUnit.HOURS.toMicros(1)),
+            ExactDivisor.of(1));
 
     private @Nullable ExactDivisor unit;
     private long[] codes = {};
@@ -27,8 +29,11 @@ final class TimestampKeyEncoder implements KeyEncoder {
     public LongVector encodeValues(Vector values, int rowCount) {
         LongVector timestamps = (LongVector) values;
         if (unit == null) {
-            unit = Iterables.find(UNITS, candidate -> IntStream.range(0, rowCount)
-                    .allMatch(row -> timestamps.isNull(row) || timestamps.values()[row] % candidate.value() == 0));
+            unit = Iterables.find(
+                    UNITS,
+                    candidate -> IntStream.range(0, rowCount)
+                            .allMatch(row ->
+                                    timestamps.isNull(row) || timestamps.values()[row] % candidate.value() == 0));
         }
         codes = Buffers.ensureCapacity(codes, rowCount);
         unit.divideValues(timestamps.values(), rowCount, codes);

@@ -12,14 +12,18 @@ final class TaskMemory {
     /** These remainders are free, so that an ordinary task runs even while other queries hold all memory. */
     private static final long FREE_BYTES_PER_DRIVER = 1 << 20;
 
-    /** Reserved ahead of any large structure, so that the buffers that emit or spill it do not find the memory taken. */
+    /**
+     * Reserved with the first large structure, so that the buffers that emit or spill it do not find the memory taken. The
+     * first driver relies on the margin between the quota's limits instead.
+     */
     private static final long PREPAID_BYTES_PER_DRIVER = 2 << 20;
 
-private final TaskContext context;
-private int driverCount;
+    private final TaskContext context;
+    private int driverCount;
 
     /** The least charge for the remainders. */
-private long prepaidBytes;
+    private long prepaidBytes;
+
     private long reservedBytes;
     /** Negative while free bytes are left. */
     private long remainderBytes;
@@ -29,13 +33,13 @@ private long prepaidBytes;
     }
 
     synchronized void addDriver() {
-driverCount++;
+        driverCount++;
         adjustBytes(0, -FREE_BYTES_PER_DRIVER);
     }
 
     synchronized boolean tryReserve(long byteCount, boolean mayOverdraw) {
         Quota quota = context.getMemoryQuota();
-        long newPrepaidBytes = mayOverdraw ? prepaidBytes : driverCount * PREPAID_BYTES_PER_DRIVER;
+        long newPrepaidBytes = mayOverdraw ? prepaidBytes : Math.max(0, driverCount - 1) * PREPAID_BYTES_PER_DRIVER;
         long increase = byteCount + Math.max(0, newPrepaidBytes - computeCharge(remainderBytes));
         if (!(mayOverdraw ? quota.tryOverdraw(increase) : quota.tryReserve(increase))) {
             return false;
@@ -66,6 +70,7 @@ driverCount++;
         remainderBytes = 0;
     }
 
-    private long computeCharge(long byteCount) { return Math.max(prepaidBytes, byteCount) & -GRANULE_BYTES;
+    private long computeCharge(long byteCount) {
+        return Math.max(prepaidBytes, byteCount) & -GRANULE_BYTES;
     }
 }

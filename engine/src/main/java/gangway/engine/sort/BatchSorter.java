@@ -38,7 +38,7 @@ public final class BatchSorter {
 
     private static final int MIN_PREFETCHED_BYTES = 1 << 20;
     private static final int PREFETCHED_ROW_COUNT = 256;
-private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
+    private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
 
     /** Restricts a sort to the runs that overlap a range of positions, and have more than {@code maxSkippedLength} rows. */
     record Scope(int startPosition, int endPosition, int maxSkippedLength) {}
@@ -157,7 +157,7 @@ private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
             TextRows text =
                     column instanceof TextVector || column instanceof DictionaryVector ? TextRows.of(column) : null;
             int prefetchedEnd = 0;
-for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.findTie(end)) {
+            for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.findTie(end)) {
                 end = runs.findNextStart(start + 1);
                 if (column.isNull(rows[start]) || !isInScope(start, end)) {
                     continue;
@@ -179,7 +179,9 @@ for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.fi
         int[] offsets = new int[PREFETCHED_ROW_COUNT];
         int rowCount = 0;
         int end = firstStart;
-        for (int start = firstStart; start < scope.endPosition && rowCount < offsets.length; start = runs.findTie(end)) {
+        for (int start = firstStart;
+                start < scope.endPosition && rowCount < offsets.length;
+                start = runs.findTie(end)) {
             end = runs.findNextStart(start + 1);
             int length = Math.min(end - start, offsets.length - rowCount);
             System.arraycopy(rows, start, offsets, rowCount, length);

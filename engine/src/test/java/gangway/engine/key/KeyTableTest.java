@@ -61,10 +61,11 @@ class KeyTableTest {
             table.insertKeys(Batch.fromRows(types, keys).columns(), count, new int[count]);
         }
 
-        assertThat(new Batch(table.getKeyCount(), table.getKeys(0, table.getKeyCount())).toRows(types)).isEqualTo(keys);
+        assertThat(new Batch(table.getKeyCount(), table.getKeys(0, table.getKeyCount())).toRows(types))
+                .isEqualTo(keys);
     }
 
-/** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
+    /** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void keepsIdsAcrossLayoutChanges(int seed) {
