@@ -62,6 +62,12 @@ public final class AdmissionPass {
                 tickets.admitTicket(request, catalog);
             }
             tickets.sendQueueNotices(catalog);
+        } else if (logged != null && !logged.isEmpty()) {
+            // The state would diverge, and then ignore the coordinators' later commands, including their commits.
+            checkState(
+                    logged.equals(lastAdmissions),
+                    "the log records the admissions %s, but policy version %s of this build selects %s",
+                    logged, LogEntry.CURRENT_POLICY_VERSION, lastAdmissions);
         }
         if (logged == null) {
             checkState(
