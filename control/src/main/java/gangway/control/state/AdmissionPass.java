@@ -67,7 +67,9 @@ public final class AdmissionPass {
             checkState(
                     logged.equals(lastAdmissions),
                     "the log records the admissions %s, but policy version %s of this build selects %s",
-                    logged, LogEntry.CURRENT_POLICY_VERSION, lastAdmissions);
+                    logged,
+                    LogEntry.CURRENT_POLICY_VERSION,
+                    lastAdmissions);
         }
         if (logged == null) {
             checkState(

@@ -20,6 +20,7 @@ final class QueryDeadline {
 
     private final long estimatedNanos;
     private final long submittedAtNanos;
+    private final long startedAtNanos;
     private final long waitNanos;
     private boolean isShort;
     private long serviceNanos;
@@ -30,6 +31,7 @@ final class QueryDeadline {
     QueryDeadline(long estimatedNanos, long maxShortNanos, long waitNanos, long nowNanos) {
         this.estimatedNanos = estimatedNanos;
         this.waitNanos = Math.min(waitNanos, MAX_DELAY_NANOS);
+        startedAtNanos = nowNanos;
         submittedAtNanos = nowNanos - waitNanos;
         isShort = estimatedNanos <= maxShortNanos;
         budgetNanos = isShort ? 2 * maxShortNanos : INITIAL_BUDGET_NANOS;
@@ -38,6 +40,10 @@ final class QueryDeadline {
 
     long getNanos() {
         return deadlineNanos;
+    }
+
+    long getStartedAtNanos() {
+        return startedAtNanos;
     }
 
     long getSubmittedAtNanos() {

@@ -78,7 +78,7 @@ final class RunQueue<T> {
                 next = team;
             }
         }
-        return next == null ? null : removeNextThread(next);
+        return next == null ? null : removeNextThread(next, nowNanos);
     }
 
     @Nullable
@@ -101,11 +101,11 @@ final class RunQueue<T> {
                     + LOAN_EXPIRY_FACTOR * (nowNanos - owner.lastTurnAtNanos);
         }
         owner.lastTurnAtNanos = nowNanos;
-        return removeNextThread(borrower != null ? borrower : owner);
+        return removeNextThread(borrower != null ? borrower : owner, nowNanos);
     }
 
-    private T removeNextThread(TeamRunQueue<T> team) {
-        T thread = team.removeNextThread();
+    private T removeNextThread(TeamRunQueue<T> team, long nowNanos) {
+        T thread = team.removeNextThread(nowNanos);
         if (team.isEmpty()) {
             runnableTeams.remove(team);
         }

@@ -9,8 +9,11 @@ import java.util.PriorityQueue;
 final class TeamRunQueue<T> {
     static final long NOT_URGENT = Long.MAX_VALUE;
 
-    /** After this much of the team's CPU time, its oldest query gets a slice, so that short ones cannot starve it. */
-    static final long OLDEST_QUERY_INTERVAL_NANOS = 20_000_000;
+    /** After this much of the team's CPU time, its oldest query gets a slice, so that shorter ones cannot starve it. */
+    static final long OLDEST_QUERY_INTERVAL_NANOS = 8_000_000;
+
+    /** A younger query gets no such slices, because it would hold its memory for much longer. */
+    static final long MIN_STARVING_AGE_NANOS = 20_000_000_000L;
 
     private record Entry<T>(T thread, QueryDeadline query, long deadlineNanos) {}
 
@@ -69,12 +72,13 @@ final class TeamRunQueue<T> {
         entries.add(new Entry<>(thread, query, query.getNanos()));
     }
 
-    T removeNextThread() {
+    T removeNextThread(long nowNanos) {
         Entry<T> next = entries.element();
         if (serviceSinceOldestNanos >= OLDEST_QUERY_INTERVAL_NANOS) {
             serviceSinceOldestNanos = 0;
-            next = Collections.min(
-                    entries, Comparator.comparingLong(entry -> entry.query().getSubmittedAtNanos()));
+            Entry<T> oldest = Collections.min(
+                    entries, Comparator.comparingLong(entry -> entry.query().getStartedAtNanos()));
+            next = nowNanos - oldest.query().getStartedAtNanos() >= MIN_STARVING_AGE_NANOS ? oldest : next;
         }
         entries.remove(next);
         return next.thread();

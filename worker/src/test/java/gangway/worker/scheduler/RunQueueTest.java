@@ -69,7 +69,9 @@ class RunQueueTest {
         runSlices(1);
         addThread(new FakeThread(oldest.team(), /* isShort= */ true));
 
-        assertThat(runSlices(1000).count(oldest)).isEqualTo(100);
+        runSlices(20 * SLICES_PER_SECOND);
+
+        assertThat(runSlices(1000).count(oldest)).isEqualTo(250);
     }
 
     /** Returns the thread of the last team. */
@@ -93,9 +95,12 @@ class RunQueueTest {
 
     /** A short thread belongs to a new query in each slice, and a long one to a query that was submitted at time 0. */
     private QueryDeadline createDeadline(FakeThread thread) {
-        return thread.isShort()
-                ? new QueryDeadline(0, SLICE_NANOS, 0, nowNanos)
-                : new QueryDeadline(LONG_QUERY_NANOS, SLICE_NANOS, nowNanos, nowNanos);
+        if (thread.isShort()) {
+            return new QueryDeadline(0, SLICE_NANOS, 0, nowNanos);
+        }
+        QueryDeadline deadline = new QueryDeadline(LONG_QUERY_NANOS, SLICE_NANOS, 0, 0);
+        deadline.chargeService(QueryDeadline.INITIAL_BUDGET_NANOS, nowNanos);
+        return deadline;
     }
 
     private Multiset<FakeThread> runSlices(int sliceCount) {
