@@ -2,6 +2,7 @@ package gangway.manager;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import gangway.control.catalog.RepairWarmUp;
 import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.DiskWrite;
 import gangway.manager.raft.PeerMessage;
@@ -9,6 +10,7 @@ import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.node.NodeConfig;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import gangway.transport.Transport;
 import java.io.IOException;
@@ -61,6 +63,9 @@ public final class ManagerNode implements AutoCloseable {
         node.ensureReplicaOpen();
         node.endpoint.start();
         node.timerThread.start();
+        if (WarmUpScript.IS_ENABLED) {
+            RepairWarmUp.startInBackground();
+        }
         return node;
     }
 

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Stopwatch;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.RepairWarmUp;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.ticket.Grant;
 import java.io.IOException;
@@ -106,6 +107,7 @@ final class LargeCatalogBenchmark {
 
     private void startNodes() throws IOException {
         managers = new ManagerProcesses(directory, 3);
+        RepairWarmUp.startInBackground(); // As each coordinator does.
         managers.awaitElection();
         nodes = new SyntheticNodes(managers.listAddresses(), 0);
         SyntheticCoordinator coordinator = nodes.startCoordinator();

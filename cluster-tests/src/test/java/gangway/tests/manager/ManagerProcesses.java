@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import gangway.rpc.query.WarmUpScript;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class ManagerProcesses implements AutoCloseable {
     void startManager(int index) throws IOException {
         ProcessBuilder builder = GangwayCommand.prepareGangway(
                 "manager", "--data-directory", getDataDirectory(index), "--port", ports.getBasePort() + index);
+        builder.environment().remove(WarmUpScript.ENABLING_VARIABLE);
         builder.environment().put("GANGWAY_MANAGERS", String.join(",", listAddresses()));
         builder.environment().putIfAbsent("GANGWAY_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=4");
         builder.redirectErrorStream(true)

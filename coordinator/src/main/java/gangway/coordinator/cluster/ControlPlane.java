@@ -6,6 +6,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.RepairWarmUp;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.coordinator.ManagerStatus;
@@ -19,6 +20,7 @@ import gangway.control.ticket.RequestRecord;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -185,6 +187,9 @@ public final class ControlPlane {
     }
 
     public void start() {
+        if (WarmUpScript.IS_ENABLED) {
+            RepairWarmUp.startInBackground();
+        }
         renewalTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS),
                 () -> runStep(_ -> controller.onTick(NodeTimer.readClockMillis())));

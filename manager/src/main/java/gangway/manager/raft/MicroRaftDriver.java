@@ -29,6 +29,9 @@ final class MicroRaftDriver {
     private static final byte[] EMPTY_PAYLOAD = {};
     private static final int PADDING_GROWTH_FACTOR = 2;
 
+    /** Bounds the step in which a leader searches for the end of a short log. */
+    private static final int MAX_LOCAL_REJECTION_COUNT = 200;
+
     private record ReceivedRejection(int sender, Rejection rejection) {}
 
     private record ReceivedAcknowledgment(int sender, Acknowledgment acknowledgment) {}
@@ -322,7 +325,9 @@ final class MicroRaftDriver {
                 }
                 if (currentRejection instanceof ReceivedRejection(int sender, Rejection rejection)
                         && sender == member
-                        && append.previous().index() > rejection.lastIndex()) {
+                        && append.previous().index()
+                                > Math.max(
+                                        rejection.lastIndex(), rejection.previousIndex() - MAX_LOCAL_REJECTION_COUNT)) {
                     // MicroRaft steps back by one entry per rejection, so the certain ones skip the round trip.
                     node.handle(model.fromRecord(
                             target,

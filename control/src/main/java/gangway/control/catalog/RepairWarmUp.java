@@ -1,0 +1,72 @@
+package gangway.control.catalog;
+
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Replaces a lost worker in a private catalog. The first real loss would otherwise load and link this code, and discard
+ * the compiled code of commits, while grants wait. See journal/manager-lock.md.
+ */
+public final class RepairWarmUp {
+    private static final int WORKER_COUNT = 4;
+    private static final int SHARD_COUNT = 8;
+    private static final long TABLE_ID = 1;
+    /** Enough for the JVM to record both outcomes of each branch. */
+    private static final int WRITE_COUNT = 300;
+
+    private Catalog catalog = Catalog.INITIAL;
+
+    public static void startInBackground() {
+        Thread.ofPlatform().name("repair-warm-up").daemon().start(new RepairWarmUp()::replaceWorker);
+    }
+
+    @CanIgnoreReturnValue
+    Catalog replaceWorker() {
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            String name = "worker-" + index;
+            applyChange(new CatalogChange.RegisterWorker(new Worker(
+                    index, new WorkerIdentity(name, 1, name, name, 1, 1), 0, true, Worker.Membership.ACTIVE)));
+        }
+        CatalogChange.CreateTable creation = catalog.planTableCreation(
+                new TableDefinition(
+                        TABLE_ID, new QualifiedName("public", "t"), List.of(), new Distribution.Unkeyed(SHARD_COUNT)),
+                User.ADMINISTRATOR_NAME);
+        applyChange(creation);
+        applyChange(new CatalogChange.SetWorkerAlive(0, 0, false));
+        LongStream.rangeClosed(1, WRITE_COUNT).forEach(this::appendWrite);
+
+        BitSet lostWorkers = new BitSet();
+        lostWorkers.set(0);
+        RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers), true)
+                .forEach(this::applyChange);
+        List<FileId> files = List.of(new FileId(TABLE_ID, 0, 1));
+        applyChange(new CatalogChange.ReportFiles(
+                WORKER_COUNT - 1,
+                catalog.version(),
+                List.of(),
+                files,
+                List.of(new CopyProgress(creation.groupId(), 0, Long.MAX_VALUE))));
+        applyChange(new CatalogChange.ReportFiles(WORKER_COUNT - 1, catalog.version(), files, List.of(), List.of()));
+        return catalog;
+    }
+
+    private void appendWrite(long writeId) {
+        List<ShardWrite> files = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shard -> new ShardWrite(shard, 1, 0, 1, Ints.asList(catalog.liveWorkers()), List.of()))
+                .toList();
+        applyChange(new CatalogChange.AppendWrite(
+                TABLE_ID, 0, writeId, false, files, Map.of(), WriteFootprint.createWithoutDeletions(0, false)));
+    }
+
+    private void applyChange(CatalogChange change) {
+        catalog = catalog.applyChanges(List.of(change));
+    }
+}
