@@ -46,7 +46,7 @@ public record DistributedPlan(
     }
 
     /**
-     * Returns whether the plan can run against {@code layout}: its tables are unchanged, its scans and writers have
+     * Returns whether the plan can run against {@code layout}: its tables are unchanged, its scans have
      * in-sync replicas, and its skipped shards are still empty. The caller checks this at the grant's catalog version.
      */
     public boolean isValid(DataLayout layout) {
@@ -68,11 +68,7 @@ public record DistributedPlan(
                 }
             }
         }
-        TableWrite write = findWrite();
-        return write == null
-                || writtenShardsByWorker.entrySet().stream()
-                        .allMatch(entry -> hasReplicas(
-                                layout, entry.getKey(), write.table().id(), entry.getValue()));
+        return true;
     }
 
     private static boolean hasReplicas(DataLayout layout, int worker, long tableId, int[] shards) {

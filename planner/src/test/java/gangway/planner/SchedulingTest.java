@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -293,17 +294,20 @@ class SchedulingTest {
         assertThat(plan.isValid(catalog)).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 400})
-    void invalidatesPlanWhenWriterLosesItsReplica(int workerCount) {
-        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
-        catalog.setReplicas("charges", 5, 1);
-        DistributedPlan plan = catalog.planQuery(planner, "INSERT INTO charges SELECT trip_id, delay FROM events");
-        assertThat(plan.isValid(catalog)).isTrue();
+    @Test
+    void givesFewRowsOfManyShardsToFewWriters() {
+        FakeCatalog catalog = FakeCatalog.createFreight(400);
+        TableDefinition table = catalog.getTable("charges");
+        Batch rows = Batch.fromRows(
+                table.getColumnTypes(),
+                LongStream.range(0, 1000)
+                        .mapToObj(id -> List.<Object>of(id, new BigDecimal("1.00")))
+                        .toList());
 
-        catalog.setReplicas("charges", 5, 2);
+        DistributedPlan plan = Planner.planInsert(table, List.of(rows), new ExecutionTarget(catalog, 48));
 
-        assertThat(plan.isValid(catalog)).isFalse();
+        assertThat(plan.stages()).hasSize(2);
+        assertThat(plan.vector().getWorkerCount()).isEqualTo(20);
     }
 
     @Test

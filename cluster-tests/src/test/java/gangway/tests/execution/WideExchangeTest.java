@@ -6,6 +6,9 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,24 @@ class WideExchangeTest {
 
         assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM copies JOIN items USING (id, mirror_id)"))
                 .containsExactly(ROW_COUNT + "|" + ID_SUM);
+    }
+
+    @Test
+    void storesSmallAndLargeSegmentsFromWritersThatAreNoReplicas() throws SQLException {
+        String largeText =
+                new Random(1).ints(100_000).mapToObj(Integer::toHexString).collect(Collectors.joining());
+        cluster.executeSql(
+                "CREATE TABLE notes (id int, note text) WITH (shards = 36) DISTRIBUTED BY (id)",
+                IntStream.range(0, 500)
+                        .mapToObj(id -> "(%s, '%s')".formatted(id, id < 10 ? largeText : ""))
+                        .collect(Collectors.joining(",", "INSERT INTO notes VALUES ", "")));
+
+        assertThat(cluster.queryRows("SELECT worker_count FROM gangway.tickets WHERE sql LIKE 'INSERT INTO notes%'"))
+                .containsExactly("6");
+        assertThat(cluster.queryRows("SELECT DISTINCT state FROM gangway.shards WHERE table_name = 'notes'"))
+                .containsExactly("in_sync");
+        assertThat(cluster.queryRows("SELECT count(*), sum(length(note)) FROM notes WHERE pg_sleep(0) IS NOT NULL"))
+                .containsExactly("500|" + 10 * largeText.length());
     }
 
     @Test

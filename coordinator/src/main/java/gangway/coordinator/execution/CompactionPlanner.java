@@ -1,6 +1,7 @@
 package gangway.coordinator.execution;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -68,7 +69,13 @@ public record CompactionPlanner(CompactionJob job) implements Function<Execution
         StreamGroup results = new StreamGroup(workers, new int[] {Stage.COORDINATOR}, new Partitioning.Result());
         Stage stage = new Stage(0, 0, root, List.of(results), Stage.COORDINATOR, workers, 0, false);
         return new DistributedPlan(
-                List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of(), Map.of(), 0);
+                List.of(stage),
+                tasks,
+                ResourceVector.of(threadsByWorker),
+                List.of(table),
+                List.of(),
+                Maps.transformValues(shardsByWorker, Ints::toArray),
+                0);
     }
 
     private Iterable<Integer> findCurrentShards(Table table) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
@@ -54,8 +55,6 @@ final class StartMessages {
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
-
-    private final Map<Integer, Map<Integer, int[]>> replicasByWriter = new HashMap<>();
 
     private static final class TaskStreams {
         final List<TaskAssignment.Exchange> inputs = new ArrayList<>();
@@ -205,37 +204,23 @@ final class StartMessages {
                 requireNonNull(streams.partitioning),
                 scans,
                 stage.root() instanceof PlanNode.TableWrite write
-                        ? getReplicasByWriter(write.table().id()).getOrDefault(task.worker(), Map.of())
+                        ? listReplicas(write.table().id(), task.worker())
                         : Map.of(),
                 specification.isCompaction());
     }
 
     /**
-     * Returns the other live replicas of each shard of each worker. It includes those that are not in sync, so that they
+     * Returns the live replicas of each shard of {@code writer}. It includes those that are not in sync, so that they
      * do not fall further behind while they are repaired.
      */
-    private Map<Integer, Map<Integer, int[]>> getReplicasByWriter(long tableId) {
-        if (replicasByWriter.isEmpty()) {
-            List<ShardPlacement> shards = catalog.getPlacement(catalog.getTable(tableId));
-            for (int shard = 0; shard < shards.size(); shard++) {
-                List<Assignment> replicas = shards.get(shard).assignments();
-                for (Assignment writer : replicas) {
-                    if (plan.vector().getThreads(writer.workerIndex()) > 0) {
-                        replicasByWriter
-                                .computeIfAbsent(writer.workerIndex(), _ -> new HashMap<>())
-                                .put(
-                                        shard,
-                                        replicas.stream()
-                                                .mapToInt(Assignment::workerIndex)
-                                                .filter(index -> index != writer.workerIndex()
-                                                        && catalog.getWorker(index)
-                                                                .isAlive())
-                                                .toArray());
-                    }
-                }
-            }
-        }
-        return replicasByWriter;
+    private Map<Integer, int[]> listReplicas(long tableId, int writer) {
+        List<ShardPlacement> shards = catalog.getPlacement(catalog.getTable(tableId));
+        return Maps.toMap(
+                Ints.asList(requireNonNull(plan.writtenShardsByWorker().get(writer))),
+                shard -> shards.get(shard).assignments().stream()
+                        .mapToInt(Assignment::workerIndex)
+                        .filter(index -> catalog.getWorker(index).isAlive())
+                        .toArray());
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(

@@ -1,12 +1,15 @@
 package gangway.planner.scheduling;
 
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.cost.Costs;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +26,7 @@ final class WorkerAssigner {
     /** Below this work, starting further tasks costs more than their parallelism saves. */
     private static final double SMALL_STAGE_WORK = 3_000_000;
 
+    private static final int MAX_UNCOMBINED_WRITER_COUNT = 8;
     private static final int[] NO_CANDIDATES = {};
 
     private final DataLayout layout;
@@ -128,6 +132,9 @@ final class WorkerAssigner {
         int[] workerByPartition = isSmall
                 ? chooser.chooseFewestWorkers(usedWorkers)
                 : chooser.chooseByLoad(delayNanosByWorker, partitionWork);
+        if (isSmall && stage.root instanceof TableWrite write && stage.producers.getFirst().isSerial) {
+            combineWriters(write.table(), workerByPartition);
+        }
         BitSet workers = toBitSet(workerByPartition);
         if (workers.isEmpty()) {
             workers = toBitSet(chooseWorkers(eligibleWorkers, 1));
@@ -139,6 +146,25 @@ final class WorkerAssigner {
         }
         stage.assignWorkers(workerByPartition, workers);
         return true;
+    }
+
+    /**
+     * Gives each range of consecutive shards one writer, if that saves many writers for a client's few rows. A writer need not
+     * hold its shards. It is always the same worker, which therefore has its connections already.
+     */
+    private void combineWriters(TableDefinition table, int[] workerByShard) {
+        int rangeSize = IntMath.sqrt(workerByShard.length, RoundingMode.CEILING);
+        if (toBitSet(workerByShard).cardinality() <= Math.max(MAX_UNCOMBINED_WRITER_COUNT, rangeSize * 3 / 2)) {
+            return;
+        }
+        for (int shard = 0; shard < workerByShard.length; shard++) {
+            if (workerByShard[shard] != Partitioning.NO_WORKER) {
+                int[] candidates = Ints.concat(
+                        layout.getReadableReplicas(table.id(), shard - shard % rangeSize),
+                        new int[] {workerByShard[shard]});
+                workerByShard[shard] = removeAvoidedWorkers(candidates)[0];
+            }
+        }
     }
 
     /** Returns the workers that hold every accessed shard of {@code partition}, or null if it has no such shard. */

@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * One stage on one worker, bound to the catalog version of the grant.
  *
- * @param replicasByShard for a write, the other live replicas of each shard that this task may write; otherwise empty
+ * @param replicasByShard for a write, the live replicas of each shard that this task may write; otherwise empty
  * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
  */
 public record TaskAssignment(

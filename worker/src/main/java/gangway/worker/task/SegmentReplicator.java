@@ -3,28 +3,28 @@ package gangway.worker.task;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SmallSegment;
+import gangway.transport.NodeAddress;
 import gangway.worker.replica.SegmentTransfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Makes the finished segments of one {@link TableWriter} durable on this worker and on their other replicas. Small
- * segments go to all replicas at once, with one message and one sync per worker. Confined to one driver.
+ * Makes the finished segments of one {@link TableWriter} durable on their replicas. Small segments go to all
+ * replicas at once, with one message and one sync per worker. Large ones are stored on this worker, even if it is no
+ * replica, and the others copy them. Confined to one driver.
  */
 final class SegmentReplicator {
     /** Bounds the bytes of small segments that wait in memory and in messages. */
     private static final long MAX_BATCH_BYTES = 4 << 20;
-
-    private record Copy(int workerIndex, CompletableFuture<List<SegmentId>> durableIds) {}
 
     private final DriverThread driver;
     private final QueryContext query;
@@ -45,7 +45,7 @@ final class SegmentReplicator {
 
     /** Takes ownership of {@code segment}. */
     void addSegment(SegmentId id, PendingSegment segment) {
-        long copyCount = 1L + getReplicas(id).length;
+        long copyCount = Math.max(1, getReplicas(id).length);
         SmallSegment small = segment.takeIfSmall(MAX_BATCH_BYTES / copyCount);
         if (small == null) {
             fileCommits.add(transfer.commitSegment(id, segment));
@@ -58,38 +58,42 @@ final class SegmentReplicator {
         }
     }
 
-    /** Waits until each segment is durable here and on each replica that can store it, and returns those workers. */
+    /** Waits until each segment is durable on each replica that can store it, and returns those workers. */
     ListMultimap<SegmentId, Integer> awaitDurableWorkers() {
         storeBatch();
         List<SegmentId> ids = fileCommits.stream().map(driver::awaitFuture).toList();
-        List<Copy> copies = new ArrayList<>();
-        groupByReplica(ids, id -> id)
-                .forEach((replica, replicaIds) -> copies.add(new Copy(
-                        replica,
-                        transfer.replicateSegments(query.getAddress(replica), replicaIds, query.getSilenceTimeout()))));
-        awaitCopies(CompletableFuture.completedFuture(ids), copies);
+        copySegments(
+                ids,
+                id -> id,
+                CompletableFuture::completedFuture,
+                (address, replicaIds) -> transfer.replicateSegments(address, replicaIds, query.getSilenceTimeout()));
         return durableWorkers;
     }
 
     private void storeBatch() {
-        if (batch.isEmpty()) {
-            return;
-        }
-        CompletableFuture<List<SegmentId>> localCopy = transfer.storeSegments(List.copyOf(batch));
-        List<Copy> copies = new ArrayList<>();
-        groupByReplica(batch, SmallSegment::id)
-                .forEach((replica, segments) -> copies.add(new Copy(
-                        replica,
-                        transfer.pushSegments(query.getAddress(replica), segments, query.getSilenceTimeout()))));
+        copySegments(
+                batch,
+                SmallSegment::id,
+                transfer::storeSegments,
+                (address, segments) -> transfer.pushSegments(address, segments, query.getSilenceTimeout()));
         batch.clear();
         batchBytes = 0;
-        awaitCopies(localCopy, copies);
     }
 
-    private void awaitCopies(CompletableFuture<List<SegmentId>> localCopy, List<Copy> remoteCopies) {
-        for (Copy copy : Iterables.concat(List.of(new Copy(query.getGrant().workerIndex(), localCopy)), remoteCopies)) {
-            driver.awaitFuture(copy.durableIds()).forEach(id -> durableWorkers.put(id, copy.workerIndex()));
-        }
+    private <T> void copySegments(
+            List<T> segments,
+            Function<T, SegmentId> getId,
+            Function<List<T>, CompletableFuture<List<SegmentId>>> storeLocally,
+            BiFunction<NodeAddress, List<T>, CompletableFuture<List<SegmentId>>> storeRemotely) {
+        Map<Integer, CompletableFuture<List<SegmentId>>> copiesByReplica = new TreeMap<>();
+        groupByReplica(segments, getId)
+                .forEach((replica, replicaSegments) -> copiesByReplica.put(
+                        replica,
+                        replica == query.getGrant().workerIndex()
+                                ? storeLocally.apply(replicaSegments)
+                                : storeRemotely.apply(query.getAddress(replica), replicaSegments)));
+        copiesByReplica.forEach(
+                (replica, copy) -> driver.awaitFuture(copy).forEach(id -> durableWorkers.put(id, replica)));
     }
 
     private <T> Map<Integer, List<T>> groupByReplica(List<T> segments, Function<T, SegmentId> getId) {

@@ -115,7 +115,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         insertRows(rows);
     }
 
-    /** Waits until each segment is durable here, and on each replica that is able to store it. */
+    /** Waits until each segment is durable on each replica that is able to store it. */
     TaskReport.Write finishWrite(DriverThread driver, Map<Integer, int[]> replicasByShard) {
         SegmentReplicator replicator = new SegmentReplicator(driver, query, services.transfer(), replicasByShard);
         for (ShardWriter writer : writersByShard.values()) {
