@@ -251,8 +251,9 @@ public final class CollectedValues {
             int previousValueCount = values.getNumberedValueCount();
             values.addValues(groups, columns, count);
             lookupCount += count;
-            if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
-                int valueCount = values.getNumberedValueCount();
+            int valueCount = values.getNumberedValueCount();
+            boolean areNearlyUnique = DuplicateSampler.areNearlyUnique(valueCount, lookupCount);
+            if (areNearlyUnique || values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
                 boolean shouldEmpty = sampler.recordLookups(
                         count,
                         values.getEntryCount() - previousCount,
@@ -264,7 +265,7 @@ public final class CollectedValues {
                 }
             }
             if (bypass == null && values instanceof DistinctValues distinct) {
-                distinct.deferLookupsIfLarge();
+                distinct.deferLookupsIfLarge(areNearlyUnique);
             }
         } else if (bypass != null) {
             bypass.addValues(groups, columns, count);

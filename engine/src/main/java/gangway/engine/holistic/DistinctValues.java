@@ -35,11 +35,11 @@ final class DistinctValues implements GroupedValues {
     }
 
     /** Stops looking up each value at once if that misses the cache. The entry count is then only an upper bound. */
-    void deferLookupsIfLarge() {
+    void deferLookupsIfLarge(boolean willGrowLarge) {
         int valueCount = entries.getNumberedValueCount();
-        if (valueCount > MAX_NUMBERED_INTEGER_COUNT && PartitionedCodes.areOwnCodes(types)) {
+        if ((willGrowLarge || valueCount > MAX_NUMBERED_INTEGER_COUNT) && PartitionedCodes.areOwnCodes(types)) {
             moveEntries(new PartitionedCodes(types));
-        } else if (valueCount > MAX_NUMBERED_TEXT_COUNT
+        } else if ((willGrowLarge || valueCount > MAX_NUMBERED_TEXT_COUNT)
                 && entries.getEntryCount() < (long) MAX_LOGGED_ENTRIES_PER_TEXT * valueCount
                 && types.size() == 1
                 && types.getFirst().getRepresentation() == TypeKind.Representation.TEXT) {

@@ -13,8 +13,10 @@ final class DuplicateSampler {
     static final double MAX_NEW_FRACTION = 0.75;
 
     private static final double MIN_STEADY_GROWTH_RATIO = 0.92;
+private static final double MIN_UNIQUE_FRACTION = 0.97;
 
     private int sampledRowCount;
+    
     private int newValueCount;
     private long newEntryCount;
     private int remainingSkipCount;
@@ -24,6 +26,11 @@ final class DuplicateSampler {
         boolean isSkipping = remainingSkipCount > 0;
         remainingSkipCount = Math.max(0, remainingSkipCount - rowCount);
         return isSkipping;
+    }
+
+    /** Returns whether {@code valueCount} values in {@code rowCount} rows imply far more than fit in the CPU cache. */
+    static boolean areNearlyUnique(int valueCount, long rowCount) {
+        return rowCount >= SAMPLE_ROW_COUNT && valueCount > MIN_UNIQUE_FRACTION * (double) rowCount;
     }
 
     /**

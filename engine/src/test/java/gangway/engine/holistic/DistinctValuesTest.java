@@ -76,7 +76,7 @@ class DistinctValuesTest {
             }
             DistinctValues set = isSecond ? second : first;
             set.addValues(groups, new Vector[] {texts.build()}, groups.length);
-            set.deferLookupsIfLarge();
+            set.deferLookupsIfLarge(false);
         }
 
         first.absorbLogs(second, groupMap);
