@@ -64,7 +64,7 @@ public class BatchBuilder {
         return sharedBytes;
     }
 
-    protected long getTextBytes() {
+    public long getTextBytes() {
         long textBytes = 0;
         for (ColumnBuffer column : columns) {
             textBytes += column.getTextBytes();
