@@ -64,7 +64,7 @@ public class BatchBuilder {
         return sharedBytes;
     }
 
-    public long getTextBytes() {
+    protected long getTextBytes() {
         long textBytes = 0;
         for (ColumnBuffer column : columns) {
             textBytes += column.getTextBytes();
