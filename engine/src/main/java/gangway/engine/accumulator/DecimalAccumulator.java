@@ -35,8 +35,8 @@ final class DecimalAccumulator implements MergeableAccumulator {
     private static final long MAX_SUBTOTALED_HIGH = 1L << 48;
     private static final int MIN_ROWS_PER_SUBTOTAL = 8;
 
-private final Operation operation;
-private long[] subtotals = {};
+    private final Operation operation;
+    private long[] subtotals = {};
     private final FoldAccumulator excess;
     private final VectorBuilder results;
     private final Decimal state = new Decimal();
@@ -102,7 +102,8 @@ private long[] subtotals = {};
         long scaleBits = listScales(values.scales(), rowCount);
         int scaleCount = Long.bitCount(scaleBits);
         ReductionLoops.LongBounds highs = ReductionLoops.findBounds(values.highs(), 0, rowCount);
-        if (groupCount * scaleCount > rowCount / MIN_ROWS_PER_SUBTOTAL || Math.max(~highs.minimum(), highs.maximum()) > MAX_SUBTOTALED_HIGH) {
+        if (groupCount * scaleCount > rowCount / MIN_ROWS_PER_SUBTOTAL
+                || Math.max(~highs.minimum(), highs.maximum()) > MAX_SUBTOTALED_HIGH) {
             return false;
         }
         int length = SUBTOTAL_LENGTH * groupCount * scaleCount;
@@ -134,10 +135,12 @@ private long[] subtotals = {};
         return scaleBits;
     }
 
-    private static void addToSubtotals(int[] groups, long[] highs, long[] lows, byte[] scales, int rowCount, long scaleBits, long[] subtotals) {
+    private static void addToSubtotals(
+            int[] groups, long[] highs, long[] lows, byte[] scales, int rowCount, long scaleBits, long[] subtotals) {
         int scaleCount = Long.bitCount(scaleBits);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int index = SUBTOTAL_LENGTH * (groups[rowIndex] * scaleCount + Long.bitCount(scaleBits & ((1L << scales[rowIndex]) - 1)));
+            int index = SUBTOTAL_LENGTH
+                    * (groups[rowIndex] * scaleCount + Long.bitCount(scaleBits & ((1L << scales[rowIndex]) - 1)));
             subtotals[index] += SUBTOTAL_ROW_MARK | Integer.toUnsignedLong((int) lows[rowIndex]);
             subtotals[index + 1] += lows[rowIndex] >>> Integer.SIZE;
             subtotals[index + 2] += highs[rowIndex];

@@ -253,7 +253,9 @@ public final class CollectedValues {
             lookupCount += count;
             int valueCount = values.getNumberedValueCount();
             boolean areNearlyUnique = DuplicateSampler.areNearlyUnique(valueCount, lookupCount);
-            if (areNearlyUnique || values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
+            if (areNearlyUnique
+                    || values.getRetainedBytes() > MAX_CACHED_BYTES
+                    || (bypass == null && definition.isCounted())) {
                 boolean shouldEmpty = sampler.recordLookups(
                         count,
                         values.getEntryCount() - previousCount,

@@ -13,10 +13,10 @@ final class DuplicateSampler {
     static final double MAX_NEW_FRACTION = 0.75;
 
     private static final double MIN_STEADY_GROWTH_RATIO = 0.92;
-private static final double MIN_UNIQUE_FRACTION = 0.97;
+    private static final double MIN_UNIQUE_FRACTION = 0.97;
 
     private int sampledRowCount;
-    
+
     private int newValueCount;
     private long newEntryCount;
     private int remainingSkipCount;

@@ -1,16 +1,11 @@
 package gangway.engine.key;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ObjectArrays;
 import com.google.common.math.IntMath;
-import com.google.common.primitives.Longs;
-import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
-import java.util.function.Supplier;
 
 /**
  * A hash table of packed keys.
@@ -25,14 +20,6 @@ final class HashKeyIndex extends PackedKeyIndex {
 
     /** With more keys, too many batches have a new key with the hash of a stored one. */
     private static final int MAX_OPTIMISTIC_KEY_COUNT = 1 << 19;
-
-    /** From this many slots, which is 1 MiB, lookups that mostly miss go through {@link #hashFilter}. */
-    private static final int MIN_FILTERED_SLOT_COUNT = 1 << 17;
-
-    private static final int MIN_PREFETCHING_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
-
-    /** A bit for each value of the upper hash bits that occurs. With four bits per slot it stays in cache longer. */
-    private final Supplier<long[]> hashFilter = Suppliers.memoize(this::createHashFilter);
 
     private final boolean isHashUnique;
     private long[] slots;
@@ -141,13 +128,6 @@ final class HashKeyIndex extends PackedKeyIndex {
     @Override
     void findKeys(Workspace workspace, int rowCount, int[] ids) {
         hashRows(workspace, rowCount);
-        if (workspace.prefetcher == null && rowCount >= MIN_PREFETCHING_ROW_COUNT) {
-
-            prefetchTable(workspace);
-        }
-        if (workspace.expectsMisses && slots.length >= MIN_FILTERED_SLOT_COUNT) {
-            redirectAbsentHashes(workspace.hashes, rowCount);
-        }
         probeInitialSlots(workspace, rowCount, ids);
         int[] hashes = workspace.hashes;
         int[] selection = workspace.selection;
@@ -161,7 +141,6 @@ final class HashKeyIndex extends PackedKeyIndex {
             int rowIndex = selection[index];
             ids[rowIndex] = HashSlots.getId(slots[findSlot(workspace.words, rowIndex, hashes[rowIndex])]);
         }
-        workspace.expectsMisses = Selections.selectNegative(ids, rowCount, selection) > rowCount / 2;
     }
 
     @Override
@@ -175,40 +154,10 @@ final class HashKeyIndex extends PackedKeyIndex {
         return (long) Long.BYTES * slots.length;
     }
 
-    /** Loads a table of up to about the L2 cache's size in address order, for a finder that will access most of it. */
-    private void prefetchTable(Workspace workspace) {
-        for (long[] array : ObjectArrays.concat(slots, keyWords)) {
-            workspace.prefetcher = new Prefetcher();
-            workspace.prefetcher.prefetchRange(array, 0, array.length, 2 * Batch.MAX_ROW_COUNT);
-        }
-    }
-
     private void hashRows(Workspace workspace, int rowCount) {
         workspace.hashes = Buffers.ensureCapacity(workspace.hashes, rowCount);
         workspace.selection = Buffers.ensureCapacity(workspace.selection, rowCount);
         hashKeys(workspace.words, rowCount, workspace.hashes);
-    }
-
-    /** Replaces each hash that the filter rejects by that of one empty slot, which then stays in the cache. */
-    private void redirectAbsentHashes(int[] hashes, int rowCount) {
-        long[] filter = hashFilter.get();
-        int shift = HashSlots.getShift(filter);
-        int absentHash = Longs.indexOf(slots, HashSlots.EMPTY) << HashSlots.getShift(slots);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int hash = hashes[rowIndex];
-            int presentMask = -((int) (filter[hash >>> shift] >>> (hash >>> (shift - 6))) & 1);
-            hashes[rowIndex] = absentHash ^ ((hash ^ absentHash) & presentMask);
-        }
-    }
-
-    private long[] createHashFilter() {
-        long[] filter = new long[slots.length / 16];
-        int shift = HashSlots.getShift(filter);
-        for (long slot : slots) {
-            int hash = HashSlots.getHash(slot);
-            filter[hash >>> shift] |= 1L << (hash >>> (shift - 6));
-        }
-        return filter;
     }
 
     /** Writes the id of each key that is in its initial slot to {@code ids}, and -1 for the other rows. */

@@ -1,8 +1,6 @@
 package gangway.engine.key;
 
-import gangway.engine.vector.Prefetcher;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers packed keys from 0 in order of first insertion. Keys are passed and stored as
@@ -15,12 +13,6 @@ abstract sealed class PackedKeyIndex permits ArrayKeyIndex, HashKeyIndex {
         long[] values = {};
         int[] hashes = {};
         int[] selection = {};
-        /** Whether most keys of the last lookup were absent. */
-        boolean expectsMisses;
-
-        /** Null until the table has been prefetched. */
-        @Nullable
-        Prefetcher prefetcher;
     }
 
     final long[][] keyWords;

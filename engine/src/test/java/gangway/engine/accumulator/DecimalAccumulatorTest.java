@@ -36,6 +36,9 @@ class DecimalAccumulatorTest {
         }
 
         Vector results = sums.getResults(0, expected.length);
-        assertThat(IntStream.range(0, expected.length).mapToObj(group -> Values.getValue(DataType.NUMERIC, results, group)).toArray()).isEqualTo(expected);
+        assertThat(IntStream.range(0, expected.length)
+                        .mapToObj(group -> Values.getValue(DataType.NUMERIC, results, group))
+                        .toArray())
+                .isEqualTo(expected);
     }
 }

@@ -36,7 +36,7 @@ class DistinctValuesTest {
         int groupCount = 1;
         long valueCount = 4;
         long stride = random.nextBoolean() ? 1 : 1000;
-        for (int batchIndex = 0; batchIndex < 24; batchIndex++) {
+        for (int batchIndex = 0; batchIndex < (seed % 20 == 0 ? 160 : 24); batchIndex++) {
             groupCount = Math.min(1 << 24, groupCount << (random.nextInt(4) == 0 ? random.nextInt(5) : 0));
             valueCount = Math.min(1L << 40, valueCount << (random.nextInt(3) == 0 ? random.nextInt(7) : 0));
             int[] groups = random.ints(1 + random.nextInt(Batch.MAX_ROW_COUNT), 0, groupCount)
