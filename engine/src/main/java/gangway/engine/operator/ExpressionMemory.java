@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExpressionMemory implements Operator, DriverContext {
     private static final int BYTES_PER_VALUE = 12;
+
+/** A compiled node is about ten objects, which each lengthen a full collection. */
+private static final int BYTES_PER_NODE = 768;
+
+
     private static final long MAX_VECTOR_BYTES = 8 << 20;
     /** In a shorter batch, the calls of the nodes would cost more than their loops. */
     private static final int MIN_ROW_LIMIT = 32;
@@ -43,7 +48,8 @@ public final class ExpressionMemory implements Operator, DriverContext {
         bytesPerRow = BYTES_PER_VALUE * nodeCount;
         rowLimit = Math.clamp(Long.highestOneBit(MAX_VECTOR_BYTES / bytesPerRow), MIN_ROW_LIMIT, Batch.MAX_ROW_COUNT);
         gatherer = Suppliers.memoize(() -> new BatchGatherer(inputTypes.get()));
-        operator = factory.createOperator(driver.withContext(this));
+        reserveMemory(BYTES_PER_NODE * nodeCount);
+operator = factory.createOperator(driver.withContext(this));
     }
 
     /** Returns a factory of the operators of {@code factory}, which evaluate {@code expressions}, with their memory counted. */

@@ -114,8 +114,9 @@ public final class Row {
                     "the values that a function returns for one batch of rows exceed %s bytes"
                             .formatted(MAX_RESULT_BYTES));
         }
-        long capacityBytes = Math.min(2 * byteCount, MAX_RESULT_BYTES);
-        context.reserveMemory(capacityBytes - resultCapacityBytes);
+        long capacityBytes = Math.min(byteCount + byteCount / 4, MAX_RESULT_BYTES);
+// The buffer grows by doubling.
+context.reserveMemory(2 * (capacityBytes - resultCapacityBytes));
         resultCapacityBytes = capacityBytes;
     }
 

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
  *
  * @param residual the conjuncts that are not domains, over the template's columns
  * @param shards the shards that can hold a matching row
+ * @param emittedRowCount the estimated number of rows within the domains
  * @param rowCount the estimated number of matching rows
  */
 public record BoundScan(
@@ -27,7 +28,7 @@ public record BoundScan(
         List<ColumnDomain> domains,
         List<Expression> residual,
         BitSet shards,
-        double rowCount,
+        double emittedRowCount, double rowCount,
         double work) {
     /** Returns the nodes that compute {@code outputs}. The scan does not emit a column that only a domain uses. */
     PlanNode createNodes(List<Expression> outputs) {

@@ -33,7 +33,7 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
         SplitPredicate split =
                 DateDomains.deriveDomains(SplitPredicate.split(bindings.foldConstants(predicate)), bindings.context());
         if (split.isContradiction()) {
-            return new BoundScan(this, List.of(), List.of(), new BitSet(), 1, 0);
+            return new BoundScan(this, List.of(), List.of(), new BitSet(), 0, 1, 0);
         }
         List<ColumnDomain> domains = new ArrayList<>();
         split.domains().forEach((index, domain) -> domains.add(new ColumnDomain(columns.get(index), domain)));
@@ -65,7 +65,7 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                         rowBytes,
                         split.residual().size())
                 + emittedRowCount * ExpressionCosts.estimateWork(split.residual());
-        return new BoundScan(this, domains, split.residual(), shards, Cardinality.clampRowCount(rowCount), work);
+        return new BoundScan(this, domains, split.residual(), shards, emittedRowCount, Cardinality.clampRowCount(rowCount), work);
     }
 
     /** Estimates the column at {@code index} before the predicate. */

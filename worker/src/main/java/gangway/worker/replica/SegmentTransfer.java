@@ -138,13 +138,13 @@ public final class SegmentTransfer implements AutoCloseable {
         try (PendingSegment file = store.createSegment(id)) {
             long offset = 0;
             byte[] bytes;
-            do {
-                bytes = new ReadChunk(new FileId(id.tableId(), id.shard(), id.writeId()), offset)
-                        .sendRequest(endpoint, source)
-                        .join()
-                        .bytes();
-                file.appendBytes(bytes);
-                offset += bytes.length;
+            FileId fileId = new FileId(id.tableId(), id.shard(), id.writeId());
+CompletableFuture<Chunk> nextChunk = new ReadChunk(fileId, 0).sendRequest(endpoint, source);
+do {
+bytes = nextChunk.join().bytes();
+offset += bytes.length;
+if (bytes.length == CHUNK_BYTES) { nextChunk = new ReadChunk(fileId, offset).sendRequest(endpoint, source); }
+file.appendBytes(bytes);
                 throttle.accept(bytes.length);
             } while (bytes.length == CHUNK_BYTES);
             file.commit();
