@@ -16,8 +16,10 @@ public final class Values {
 
     /** Estimates the part of a boxed value's size that its type does not bound. */
     public static long estimateVariableBytes(@Nullable Object value) {
-        if (value instanceof BigDecimal number) { return number.unscaledValue().bitLength() / Byte.SIZE; }
-if (!(value instanceof List<?> elements)) {
+        if (value instanceof BigDecimal number) {
+            return number.unscaledValue().bitLength() / Byte.SIZE;
+        }
+        if (!(value instanceof List<?> elements)) {
             return value instanceof String text ? text.length() : 0;
         }
         long byteCount = 4L * Long.BYTES * elements.size();

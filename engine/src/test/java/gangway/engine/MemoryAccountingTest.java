@@ -51,7 +51,8 @@ final class MemoryAccountingTest {
                 addIds(5000), List.of(ID, new Case(branches, createConstant(1), DataType.BIGINT))));
 
         assertThat(rows).hasSize(5000).allMatch(row -> (Long) row.get(0) == -(Long) row.get(1));
-        assertThat(host.memory.peakBytes).isBetween(4L << 20, 16L << 20);
+        // Two thirds are the compiled nodes. Whole batches would take 700 MiB.
+        assertThat(host.memory.peakBytes).isBetween(28L << 20, 40L << 20);
     }
 
     @Test

@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionMemory implements Operator, DriverContext {
     private static final int BYTES_PER_VALUE = 12;
 
-/** A compiled node is about ten objects, which each lengthen a full collection. */
-private static final int BYTES_PER_NODE = 768;
-
+    /** A compiled node is about ten objects, which each lengthen a full collection. */
+    private static final int BYTES_PER_NODE = 768;
 
     private static final long MAX_VECTOR_BYTES = 8 << 20;
     /** In a shorter batch, the calls of the nodes would cost more than their loops. */
@@ -49,7 +48,7 @@ private static final int BYTES_PER_NODE = 768;
         rowLimit = Math.clamp(Long.highestOneBit(MAX_VECTOR_BYTES / bytesPerRow), MIN_ROW_LIMIT, Batch.MAX_ROW_COUNT);
         gatherer = Suppliers.memoize(() -> new BatchGatherer(inputTypes.get()));
         reserveMemory(BYTES_PER_NODE * nodeCount);
-operator = factory.createOperator(driver.withContext(this));
+        operator = factory.createOperator(driver.withContext(this));
     }
 
     /** Returns a factory of the operators of {@code factory}, which evaluate {@code expressions}, with their memory counted. */

@@ -115,8 +115,8 @@ public final class Row {
                             .formatted(MAX_RESULT_BYTES));
         }
         long capacityBytes = Math.min(byteCount + byteCount / 4, MAX_RESULT_BYTES);
-// The buffer grows by doubling.
-context.reserveMemory(2 * (capacityBytes - resultCapacityBytes));
+        // The buffer grows by doubling.
+        context.reserveMemory(2 * (capacityBytes - resultCapacityBytes));
         resultCapacityBytes = capacityBytes;
     }
 

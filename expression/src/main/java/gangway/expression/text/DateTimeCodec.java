@@ -88,6 +88,10 @@ final class DateTimeCodec extends TextCodec {
     }
 
     private long parseIsoTimestamp(byte[] bytes, int start, int end) {
+        if (end - start == DATE_LENGTH) {
+            long date = parseIsoDate(bytes, start);
+            return date == INVALID ? INVALID : TimeZones.convertToUtc(date * MICROS_PER_DAY, zone);
+        }
         int timeStart = start + DATE_LENGTH + 1;
         if (end - timeStart < TIME_LENGTH || (bytes[timeStart - 1] != ' ' && bytes[timeStart - 1] != 'T')) {
             return INVALID;

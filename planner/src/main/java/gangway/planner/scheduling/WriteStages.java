@@ -37,8 +37,8 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
     /** An unkeyed table takes another shard into use for each this many rows. */
     private static final int SHARD_FILL_ROW_COUNT = 1 << 17;
 
-/** Or for each this many bytes of a query's result, so that wide rows are written in parallel. */
-private static final int SHARD_FILL_BYTES = 16 << 20;
+    /** Or for each this many bytes of a query's result, so that wide rows are written in parallel. */
+    private static final int SHARD_FILL_BYTES = 16 << 20;
 
     /** The work of encoding and storing one byte. */
     private static final double BYTE_WORK = 5;
@@ -88,12 +88,18 @@ private static final int SHARD_FILL_BYTES = 16 << 20;
     private static ShardRule.RoundRobin createRoundRobin(TableDefinition table, BoundPlan plan, DataLayout layout) {
         StageTemplate query = plan.stages().getLast();
         // Too few shards would slow every later scan, and the estimate of a join or a function can be far too low.
-        double rowCount = plan.scans().stream().mapToDouble(BoundScan::emittedRowCount).reduce(query.rowCount(), Math::max);
+        double rowCount =
+                plan.scans().stream().mapToDouble(BoundScan::emittedRowCount).reduce(query.rowCount(), Math::max);
         int shardCount = table.getShardCount();
         // Tables share their placement, so small ones must start at different shards to be on different workers.
         int firstShard = Math.floorMod(
                 Long.hashCode(table.id()) + layout.getRowCount(table.id()) / SHARD_FILL_ROW_COUNT, shardCount);
-        int usedShardCount = Math.clamp((long) Math.ceil(Math.max(rowCount / SHARD_FILL_ROW_COUNT, query.root() instanceof ClientInput ? 0 : rowCount * query.rowBytes() / SHARD_FILL_BYTES)), 1, shardCount);
+        int usedShardCount = Math.clamp(
+                (long) Math.ceil(Math.max(
+                        rowCount / SHARD_FILL_ROW_COUNT,
+                        query.root() instanceof ClientInput ? 0 : rowCount * query.rowBytes() / SHARD_FILL_BYTES)),
+                1,
+                shardCount);
         List<Integer> shards = IntStream.range(0, usedShardCount)
                 .mapToObj(index -> (firstShard + index) % shardCount)
                 .toList();

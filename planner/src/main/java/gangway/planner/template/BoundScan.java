@@ -28,7 +28,8 @@ public record BoundScan(
         List<ColumnDomain> domains,
         List<Expression> residual,
         BitSet shards,
-        double emittedRowCount, double rowCount,
+        double emittedRowCount,
+        double rowCount,
         double work) {
     /** Returns the nodes that compute {@code outputs}. The scan does not emit a column that only a domain uses. */
     PlanNode createNodes(List<Expression> outputs) {

@@ -65,7 +65,8 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                         rowBytes,
                         split.residual().size())
                 + emittedRowCount * ExpressionCosts.estimateWork(split.residual());
-        return new BoundScan(this, domains, split.residual(), shards, emittedRowCount, Cardinality.clampRowCount(rowCount), work);
+        return new BoundScan(
+                this, domains, split.residual(), shards, emittedRowCount, Cardinality.clampRowCount(rowCount), work);
     }
 
     /** Estimates the column at {@code index} before the predicate. */

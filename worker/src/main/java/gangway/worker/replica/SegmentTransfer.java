@@ -139,12 +139,14 @@ public final class SegmentTransfer implements AutoCloseable {
             long offset = 0;
             byte[] bytes;
             FileId fileId = new FileId(id.tableId(), id.shard(), id.writeId());
-CompletableFuture<Chunk> nextChunk = new ReadChunk(fileId, 0).sendRequest(endpoint, source);
-do {
-bytes = nextChunk.join().bytes();
-offset += bytes.length;
-if (bytes.length == CHUNK_BYTES) { nextChunk = new ReadChunk(fileId, offset).sendRequest(endpoint, source); }
-file.appendBytes(bytes);
+            CompletableFuture<Chunk> nextChunk = new ReadChunk(fileId, 0).sendRequest(endpoint, source);
+            do {
+                bytes = nextChunk.join().bytes();
+                offset += bytes.length;
+                if (bytes.length == CHUNK_BYTES) {
+                    nextChunk = new ReadChunk(fileId, offset).sendRequest(endpoint, source);
+                }
+                file.appendBytes(bytes);
                 throttle.accept(bytes.length);
             } while (bytes.length == CHUNK_BYTES);
             file.commit();
