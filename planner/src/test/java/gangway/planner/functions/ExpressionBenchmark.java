@@ -39,7 +39,7 @@ final class ExpressionBenchmark {
     private static final int BATCH_COUNT = 16;
     private static final int ROUND_COUNT = 3;
     private static final long MEASUREMENT_NANOS = 60_000_000;
-    private static final EvaluationContext CONTEXT = () -> SessionValues.DEFAULT;
+    static final EvaluationContext CONTEXT = () -> SessionValues.DEFAULT;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final List<String> COMMON_WORDS = Splitter.on(' ')
             .splitToList(
@@ -90,11 +90,10 @@ final class ExpressionBenchmark {
     private ExpressionBenchmark() {}
 
     public static void main(String[] arguments) throws IOException {
-        List<String> expressions =
-                Resources.readLines(Resources.getResource("benchmark_expressions.txt"), UTF_8).stream()
-                        .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0])
-                                .asPredicate())
-                        .toList();
+        List<String> expressions = readExpressions().stream()
+                .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0])
+                        .asPredicate())
+                .toList();
         Random random = new Random(1);
         List<Batch> batches =
                 Stream.generate(() -> createBatch(random)).limit(BATCH_COUNT).toList();
@@ -107,6 +106,10 @@ final class ExpressionBenchmark {
                 }
             }
         }
+    }
+
+    static List<String> readExpressions() throws IOException {
+        return Resources.readLines(Resources.getResource("benchmark_expressions.txt"), UTF_8);
     }
 
     /** Each evaluator gets every batch once, so that no cache has seen a row before. */
@@ -128,7 +131,7 @@ final class ExpressionBenchmark {
                         (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / rowCount);
     }
 
-    private static Expression analyzeExpression(String sql) {
+    static Expression analyzeExpression(String sql) {
         String query = sql;
         for (int index = 0; index < COLUMNS.size(); index++) {
             query = query.replaceAll("\\b" + COLUMNS.get(index).name + "\\b", "\\$" + (index + 1));
@@ -137,7 +140,7 @@ final class ExpressionBenchmark {
     }
 
     /** The last column has a dictionary of eight entries. */
-    private static Batch createBatch(Random random) {
+    static Batch createBatch(Random random) {
         Vector[] vectors = new Vector[COLUMNS.size()];
         for (int index = 0; index < vectors.length; index++) {
             VectorBuilder builder = new VectorBuilder(COLUMNS.get(index).type);
