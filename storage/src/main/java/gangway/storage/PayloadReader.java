@@ -26,11 +26,16 @@ final class PayloadReader {
         Extent extent = chunk.payloads().get(range.blockIndex()).extent();
         int start = findStartOffset(range, block);
         offsets = Buffers.ensureCapacity(offsets, range.rowCount() + 1);
-        int[] distances = lengths.readAllDistances(range, block);
-        boolean[] nulls = lengths.findNullDistances(block, range.rowCount());
-        convertToLengths(distances, range.rowCount(), block);
-        int byteCount = accumulateLengths(distances, range.rowCount(), offsets);
-
+        boolean[] nulls = null;
+        if (block.minimum() == block.maximum() && !block.hasNulls()) {
+            fillMultiples((int) block.minimum(), range.rowCount() + 1, offsets);
+        } else {
+            int[] distances = lengths.readAllDistances(range, block);
+            nulls = lengths.findNullDistances(block, range.rowCount());
+            convertToLengths(distances, range.rowCount(), block);
+            accumulateLengths(distances, range.rowCount(), offsets);
+        }
+        int byteCount = offsets[range.rowCount()];
         if (selection.isWholeBatch()) {
             payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
             return new TextVector(payload.getBytes(), offsets, nulls);
@@ -98,12 +103,17 @@ final class PayloadReader {
         }
     }
 
-    private static int accumulateLengths(int[] lengths, int count, int[] offsets) {
+    private static void accumulateLengths(int[] lengths, int count, int[] offsets) {
         int offset = 0;
         for (int index = 0; index < count; index++) {
             offset += lengths[index];
             offsets[index + 1] = offset;
         }
-        return offset;
+    }
+
+    private static void fillMultiples(int length, int count, int[] offsets) {
+        for (int index = 0; index < count; index++) {
+            offsets[index] = index * length;
+        }
     }
 }

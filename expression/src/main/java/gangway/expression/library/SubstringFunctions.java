@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -9,7 +10,8 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.Row;
-import gangway.expression.kernel.SubstringKernel;
+import gangway.expression.kernel.SliceKernel;
+import gangway.expression.kernel.Slicers;
 import gangway.expression.kernel.TextKernels;
 import gangway.expression.kernel.UnboxedSet;
 import gangway.expression.pattern.LikePattern;
@@ -68,21 +70,12 @@ final class SubstringFunctions {
             row.getUtf8(1).writeTo(output);
             row.getUtf8(0).writeCodePoints(start + count, Long.MAX_VALUE, output);
         });
-        library.defineUnboxedText("split_part(text,text,int4) text", SubstringFunctions::writePart);
+        library.defineUnboxedText("split_part(text,text,int4) text", SubstringFunctions::writePart)
+                .setKernel(SubstringFunctions::createPartKernel);
         library.defineUnboxedText("replace(text,text,text) text", SubstringFunctions::replaceText);
-        library.defineUnboxedText("ltrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getUtf8(0);
-            text.writeRange(trimStart(text, row), text.getEnd(), output);
-        });
-        library.defineUnboxedText("rtrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getUtf8(0);
-            text.writeRange(text.getStart(), trimEnd(text, row), output);
-        });
-        library.defineUnboxedText("btrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getUtf8(0);
-            int start = trimStart(text, row);
-            text.writeRange(start, Math.max(start, trimEnd(text, row)), output);
-        });
+        defineTrim(library, "ltrim", /* trimsStart= */ true, /* trimsEnd= */ false);
+        defineTrim(library, "rtrim", /* trimsStart= */ false, /* trimsEnd= */ true);
+        defineTrim(library, "btrim", /* trimsStart= */ true, /* trimsEnd= */ true);
     }
 
     /** The parts between the occurrences of a delimiter, or the whole text if that is empty. An empty text has none. */
@@ -129,17 +122,39 @@ final class SubstringFunctions {
                 || length < 0) {
             return general;
         }
-        Row row = new Row(call.arguments(), context);
-        return switch (call.getName()) {
-            case "left" -> new SubstringKernel(0, position.intValue(), row, general);
-            case "right" -> new SubstringKernel(Ints.saturatedCast(-position), Integer.MAX_VALUE, row, general);
+        SliceKernel.Slicer slicer = switch (call.getName()) {
+            case "left" -> Slicers.createSubstring(0, position.intValue());
+            case "right" -> Slicers.createSubstring(Ints.saturatedCast(-position), Integer.MAX_VALUE);
             default ->
-                new SubstringKernel(
+                Slicers.createSubstring(
                         Math.clamp(position - 1, 0, Integer.MAX_VALUE),
-                        Math.clamp(position - 1 + length, 0, Integer.MAX_VALUE),
-                        row,
-                        general);
+                        Math.clamp(position - 1 + length, 0, Integer.MAX_VALUE));
         };
+        return new SliceKernel(slicer, new Row(call.arguments(), context), general);
+    }
+
+    private static Kernel createPartKernel(Call call, EvaluationContext context, Kernel general) {
+        return FunctionLibrary.findConstant(call, 1) instanceof String delimiter
+                        && Utf8.encodedLength(delimiter) == 1
+                        && FunctionLibrary.findConstant(call, 2) instanceof Long position
+                        && position > 0
+                ? new SliceKernel(
+                        Slicers.createPart((byte) delimiter.charAt(0), position.intValue()),
+                        new Row(call.arguments(), context),
+                        general)
+                : general;
+    }
+
+    private static void defineTrim(FunctionLibrary library, String name, boolean trimsStart, boolean trimsEnd) {
+        library.defineUnboxedText(name + "(text,text?) text", (row, output) -> {
+                    Utf8Slice text = row.getUtf8(0);
+                    int start = trimsStart ? trimStart(text, row) : text.getStart();
+                    text.writeRange(start, trimsEnd ? Math.max(start, trimEnd(text, row)) : text.getEnd(), output);
+                })
+                .setKernel((call, context, general) -> call.arguments().size() == 1
+                        ? new SliceKernel(
+                                Slicers.createTrim(trimsStart, trimsEnd), new Row(call.arguments(), context), general)
+                        : general);
     }
 
     private static long checkLength(long length) {
