@@ -11,6 +11,7 @@ import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.DateTimes;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,8 +31,14 @@ class ColumnarCopyTest {
                 createColumn(DataType.BIGINT, DataType.BIGINT, 1L, null, Long.MAX_VALUE),
                 createColumn(DataType.BIGINT, DataType.SMALLINT, 1L, -32_768L, 32_767L),
                 createColumn(DataType.BIGINT, DataType.SMALLINT, 1L, 2L, 32_768L),
-                createColumn(DataType.ofNumeric(9, 2), DataType.ofNumeric(4, 2), 9999L, null, -9999L),
-                createColumn(DataType.ofNumeric(9, 2), DataType.ofNumeric(4, 2), 1L, -10_000L),
+                createColumn(
+                        DataType.ofNumeric(9, 2),
+                        DataType.ofNumeric(4, 2),
+                        new BigDecimal("99.99"),
+                        null,
+                        new BigDecimal("-99.99")),
+                createColumn(
+                        DataType.ofNumeric(9, 2), DataType.ofNumeric(4, 2), BigDecimal.ONE, new BigDecimal("-100.00")),
                 createColumn(DataType.DATE, DataType.DATE, 0L, DateTimes.MIN_DATE, null),
                 createColumn(DataType.DATE, DataType.DATE, 0L, DateTimes.INFINITY),
                 createColumn(DataType.TIMESTAMP, DataType.TIMESTAMP, 0L, -1_700_001L),

@@ -49,8 +49,10 @@ final class ClientMessage {
 
     /** Reads a zero-terminated string. */
     String readString() {
-        for (int index = body.position(); index < body.limit(); index++) {
-            if (body.get(index) == 0) {
+        byte[] array = body.array();
+        int arrayOffset = body.arrayOffset();
+        for (int index = body.position(), limit = body.limit(); index < limit; index++) {
+            if (array[arrayOffset + index] == 0) {
                 byte[] bytes = readBytes(index - body.position());
                 body.get();
                 return decodeText(bytes);

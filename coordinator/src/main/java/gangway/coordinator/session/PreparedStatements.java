@@ -57,8 +57,9 @@ public final class PreparedStatements {
     /** A statement holds its text and its cache key. Its analysis is charged to the statement that caused it. */
     static long estimateRetainedBytes(PreparedStatement statement) {
         AnalyzedQuery query = statement.query();
-        boolean isShared =
-                statement.syntax() == null && query != null && query.prepared().isCacheHit();
+        boolean isShared = statement.syntax() == null
+                && query != null
+                && (query.prepared().isCacheHit() || query.literalRows() != null);
         return STATEMENT_OVERHEAD_BYTES
                 + 3L * statement.sql().length()
                 + (isShared ? 0 : ParsedStatement.estimateAnalysisBytes(statement.sql()));
