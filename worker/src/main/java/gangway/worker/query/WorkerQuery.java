@@ -191,7 +191,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     synchronized void fail(FailureCause cause) {
         if (failure == null) {
             failure = cause;
-            cpuAccount.expediteThreads();
+            cpuAccount.closeAccount();
             drivers.forEach(DriverThread::wakeForFailure);
         }
     }
@@ -350,6 +350,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         permits.releasePermit();
         threads.addCpuTime(grant, driver.getCpuNanos());
         if (removeDriver(driver)) {
+            cpuAccount.closeAccount();
             hasExited = true;
             onExited.run();
         }

@@ -20,8 +20,8 @@ public final class CpuAccount {
         return new ScheduledThread(scheduler, this, body);
     }
 
-    /** Moves the threads of a failed query ahead of the team's others, so that they exit and free its grant. */
-    public void expediteThreads() {
-        scheduler.expediteAccount(this);
+    /** Ends the query. Any threads that remain move ahead of the team's others, so that they exit and free its grant. */
+    public void closeAccount() {
+        scheduler.closeAccount(this);
     }
 }

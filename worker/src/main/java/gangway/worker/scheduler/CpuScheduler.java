@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class CpuScheduler {
     private final int coreCount;
     private final Map<String, TeamRunQueue<ScheduledThread>> teamsByName = new ConcurrentHashMap<>();
-    private final Queue<CpuAccount> failedAccounts = new ConcurrentLinkedQueue<>();
+    private final Queue<CpuAccount> closedAccounts = new ConcurrentLinkedQueue<>();
 
     private final Object lock = new Object();
     private final RunQueue<ScheduledThread> runQueue;
@@ -84,8 +84,8 @@ public final class CpuScheduler {
         return coreCount - foreground.getBusyCount() - (isBackground ? background.getBusyCount() : 0);
     }
 
-    void expediteAccount(CpuAccount account) {
-        failedAccounts.add(account);
+    void closeAccount(CpuAccount account) {
+        closedAccounts.add(account);
     }
 
     void submitThread(ScheduledThread thread) {
@@ -131,9 +131,8 @@ public final class CpuScheduler {
 
     /** Returns the carrier that got a thread, which the caller wakes after it has released the lock. */
     private @Nullable Carrier assignNextThread(long nowNanos) {
-        for (CpuAccount account = failedAccounts.poll(); account != null; account = failedAccounts.poll()) {
-            account.deadline.resetDeadline(nowNanos);
-            account.team.reorderThreads(account.deadline);
+        for (CpuAccount account = closedAccounts.poll(); account != null; account = closedAccounts.poll()) {
+            account.team.finishQuery(account.deadline, nowNanos);
         }
         // One carrier is kept for successors, since every running thread may be pinned and waiting behind one.
         if (!lockSuccessors.isEmpty() && foreground.hasIdleCarrier()) {

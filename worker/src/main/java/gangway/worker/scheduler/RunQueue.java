@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li><em>Light</em> teams go first: those that use a small part of their weighted share. See journal/flood-fairness.md.
- *   <li>Otherwise it is the turn of the team with the least CPU time divided by weight.
+ *   <li>Otherwise it is the turn of the team with the least CPU time divided by weight, counting all of its next query's
+ *       quantum. That runs short work first, and large queries one after another.
  *   <li>If no short query waits for that team, it lends its turn to the team for which one has waited longest. It does
  *       so only for a few seconds. See journal/short-queries.md.
  * </ol>
@@ -34,7 +35,7 @@ final class RunQueue<T> {
     private static final double MAX_BORROWER_SHARE = 0.5;
 
     /** The CPU time per core that a team saves while it has no runnable thread, as between two of its queries. */
-    private static final long MAX_CREDIT_NANOS = 8_000_000;
+    private static final long MAX_CREDIT_NANOS = 100_000_000;
 
     private final int coreCount;
 
@@ -60,8 +61,7 @@ final class RunQueue<T> {
     }
 
     void chargeSlice(TeamRunQueue<T> team, QueryDeadline query, Slice slice) {
-        query.chargeService(slice.cpuNanos(), slice.endNanos());
-        team.chargeService(slice.cpuNanos());
+        team.chargeService(query, slice.cpuNanos(), slice.endNanos());
         // Elapsed time counts here, so that no team is light merely because the machine is overloaded.
         double unpaidNanos = Math.max(0, team.paidAtNanos - slice.endNanos())
                 + slice.elapsedNanos() / (LIGHT_FRACTION * coreCount * computeShare(team));
@@ -84,15 +84,20 @@ final class RunQueue<T> {
     @Nullable
     T pollThread(long nowNanos) {
         TeamRunQueue<T> owner = null;
+        double earliestFinishNanos = Double.POSITIVE_INFINITY;
+        double minVirtualNanos = Double.POSITIVE_INFINITY;
         for (TeamRunQueue<T> team : runnableTeams) {
-            if (owner == null || team.virtualNanos < owner.virtualNanos) {
+            minVirtualNanos = Math.min(minVirtualNanos, team.virtualNanos);
+            double finishNanos = team.getVirtualFinishNanos();
+            if (finishNanos < earliestFinishNanos) {
                 owner = team;
+                earliestFinishNanos = finishNanos;
             }
         }
         if (owner == null) {
             return null;
         }
-        currentVirtualNanos = Math.max(currentVirtualNanos, owner.virtualNanos);
+        currentVirtualNanos = Math.max(currentVirtualNanos, minVirtualNanos);
         TeamRunQueue<T> borrower = canLend(owner, nowNanos) ? findBorrower(owner) : null;
         if (borrower != null) {
             owner.virtualNanos += LOAN_NANOS / owner.getWeight();

@@ -1,6 +1,5 @@
 package gangway.worker.scheduler;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -9,11 +8,11 @@ import java.util.PriorityQueue;
 final class TeamRunQueue<T> {
     static final long NOT_URGENT = Long.MAX_VALUE;
 
-    /** After this much of the team's CPU time, its oldest query gets a slice, so that shorter ones cannot starve it. */
-    static final long OLDEST_QUERY_INTERVAL_NANOS = 8_000_000;
+    /** After this much CPU time of short queries, an overdue long one gets a slice, so that they cannot starve it. */
+    private static final long MAX_SHORT_SERVICE_NANOS = 6_000_000;
 
-    /** A younger query gets no such slices, because it would hold its memory for much longer. */
-    static final long MIN_STARVING_AGE_NANOS = 20_000_000_000L;
+    /** Bounds the effect of queries that stay blocked, such as idle cursors. */
+    private static final long MAX_COMMITTED_NANOS = 1_000_000_000;
 
     private record Entry<T>(T thread, QueryDeadline query, long deadlineNanos) {}
 
@@ -30,7 +29,8 @@ final class TeamRunQueue<T> {
     int runningCount;
 
     private final PriorityQueue<Entry<T>> entries = new PriorityQueue<>(Comparator.comparingLong(Entry::deadlineNanos));
-    private long serviceSinceOldestNanos;
+    private long shortServiceNanos;
+    private long committedNanos;
     private volatile double weight;
 
     /** The submission time of the first short ticket in the team's admission queue. */
@@ -59,6 +59,18 @@ final class TeamRunQueue<T> {
         return shortTicketQueuedAtNanos != NOT_URGENT;
     }
 
+    /**
+     * Returns the virtual time at which the next query's quantum ends, which stays the same while that query runs. A new
+     * quantum follows those that the team has begun, so a team whose query waits for other workers does not start another.
+     */
+    double getVirtualFinishNanos() {
+        QueryDeadline query = entries.element().query();
+        long quantumNanos = query.getRemainingQuantumNanos();
+        long precedingNanos =
+                quantumNanos == query.getCommittedNanos() ? 0 : Math.min(committedNanos, MAX_COMMITTED_NANOS);
+        return virtualNanos + (precedingNanos + quantumNanos) / weight;
+    }
+
     boolean isNextThreadShort() {
         return entries.element().query().isShort();
     }
@@ -74,23 +86,29 @@ final class TeamRunQueue<T> {
 
     T removeNextThread(long nowNanos) {
         Entry<T> next = entries.element();
-        if (serviceSinceOldestNanos >= OLDEST_QUERY_INTERVAL_NANOS) {
-            serviceSinceOldestNanos = 0;
-            Entry<T> oldest = Collections.min(
-                    entries, Comparator.comparingLong(entry -> entry.query().getStartedAtNanos()));
-            next = nowNanos - oldest.query().getStartedAtNanos() >= MIN_STARVING_AGE_NANOS ? oldest : next;
+        if (shortServiceNanos >= MAX_SHORT_SERVICE_NANOS) {
+            shortServiceNanos = 0;
+            next = entries.stream()
+                    .filter(entry -> !entry.query().isShort() && entry.deadlineNanos() - nowNanos <= 0)
+                    .min(entries.comparator())
+                    .orElse(next);
         }
         entries.remove(next);
         return next.thread();
     }
 
-    void chargeService(long cpuNanos) {
+    void chargeService(QueryDeadline query, long cpuNanos, long nowNanos) {
+        committedNanos -= query.getCommittedNanos();
+        query.chargeService(cpuNanos, nowNanos);
+        committedNanos += query.getCommittedNanos();
         virtualNanos += cpuNanos / weight;
-        serviceSinceOldestNanos += cpuNanos;
+        shortServiceNanos += query.isShort() ? cpuNanos : 0;
     }
 
-    /** Moves the threads of {@code query} to its changed deadline. */
-    void reorderThreads(QueryDeadline query) {
+    /** Moves the remaining threads of {@code query} to the front. */
+    void finishQuery(QueryDeadline query, long nowNanos) {
+        committedNanos -= query.getCommittedNanos();
+        query.resetDeadline(nowNanos);
         for (Entry<T> entry : List.copyOf(entries)) {
             if (entry.query().equals(query)) {
                 entries.remove(entry);

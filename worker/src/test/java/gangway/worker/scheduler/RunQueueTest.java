@@ -8,43 +8,88 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import org.junit.jupiter.api.Test;
 
-/** Simulates one core, whose threads never end. */
+/** Simulates one core. */
 class RunQueueTest {
     private static final long SLICE_NANOS = 2_000_000;
     private static final int SLICES_PER_SECOND = 500;
-    private static final long LONG_QUERY_NANOS = 1_000_000_000_000L;
 
-    /** Two teams' threads differ, because a team is equal only to itself. */
-    private record FakeThread(TeamRunQueue<FakeThread> team, boolean isShort) {}
+    /** Runs queries of {@code sliceCount} slices one after another. Those of one slice are short. */
+    private final class FakeThread {
+        final TeamRunQueue<FakeThread> team;
+        final int sliceCount;
+        int finishedSliceCount;
+        QueryDeadline query;
+
+        FakeThread(TeamRunQueue<FakeThread> team, int sliceCount) {
+            this.team = team;
+            this.sliceCount = sliceCount;
+            query = createQuery();
+            queue.addThread(this, team, query, nowNanos);
+        }
+
+        void runSlice() {
+            nowNanos += SLICE_NANOS;
+            queue.chargeSlice(team, query, new Slice(SLICE_NANOS, SLICE_NANOS, nowNanos));
+            if (++finishedSliceCount % sliceCount == 0) {
+                team.finishQuery(query, nowNanos);
+                query = createQuery();
+            }
+        }
+
+        private QueryDeadline createQuery() {
+            return new QueryDeadline(sliceCount * SLICE_NANOS, SLICE_NANOS, /* waitNanos= */ 1, nowNanos);
+        }
+    }
 
     private final RunQueue<FakeThread> queue = new RunQueue<>(1);
     private long nowNanos;
 
     @Test
-    void sharesByWeightWhateverTheThreadCount() {
-        FakeThread flood = startTeam(1, /* isShort= */ false);
-        for (int count = 1; count < 48; count++) {
-            addThread(flood);
+    void sharesByWeightWhateverTheThreadCountAndQuerySize() {
+        TeamRunQueue<FakeThread> flood = createTeam(1);
+        for (int count = 0; count < 48; count++) {
+            var _ = new FakeThread(flood, 5);
         }
-        FakeThread finance = startTeam(3, /* isShort= */ false);
+        FakeThread finance = new FakeThread(createTeam(3), 1000);
 
-        assertThat(runSlices(2000).count(finance)).isCloseTo(1500, withinPercentage(1));
+        assertThat(runSlices(20_000).count(finance)).isCloseTo(15_000, withinPercentage(1));
     }
 
     @Test
     void runsIdleTeamFirstUntilItsBurstIsSpent() {
-        startTeam(1, /* isShort= */ true);
+        var _ = new FakeThread(createTeam(1), 1);
         runSlices(1000);
-        FakeThread idle = startTeam(1, /* isShort= */ false);
+        FakeThread idle = new FakeThread(createTeam(1), 1000);
 
         assertThat(runSlices(30)).containsOnly(idle);
-        assertThat(runSlices(970).count(idle) + 30).isCloseTo(500, withinPercentage(1));
+        assertThat(runSlices(20_000).count(idle)).isCloseTo(10_000, withinPercentage(1));
+    }
+
+    @Test
+    void runsLargeQueriesOfDifferentTeamsInSequence() {
+        FakeThread first = new FakeThread(createQueuedTeam(), 100);
+        FakeThread second = new FakeThread(createQueuedTeam(), 101);
+
+        assertThat(runSlices(100)).containsOnly(first);
+        assertThat(runSlices(101)).containsOnly(second);
+    }
+
+    @Test
+    void startsNoSecondLargeQueryOfTeamWhoseFirstIsBlocked() {
+        FakeThread blocked = new FakeThread(createQueuedTeam(), 90);
+        var _ = new FakeThread(blocked.team, 91);
+        FakeThread other = new FakeThread(createQueuedTeam(), 100);
+
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(blocked);
+        blocked.runSlice();
+
+        assertThat(runSlices(100)).containsOnly(other);
     }
 
     @Test
     void lendsTurnsToShortQueriesForOnlyAFewSeconds() {
         FakeThread lender = startLongTeams(9);
-        FakeThread lookups = startTeam(1, /* isShort= */ true);
+        FakeThread lookups = new FakeThread(createTeam(1), 1);
 
         Multiset<FakeThread> firstSlices = runSlices(2 * SLICES_PER_SECOND);
         assertThat(firstSlices.count(lookups)).isGreaterThan(600);
@@ -57,50 +102,39 @@ class RunQueueTest {
     @Test
     void lendsTurnsToLongQueryThatBlocksShortTicket() {
         startLongTeams(9);
-        FakeThread blocker = startTeam(1, /* isShort= */ false);
-        blocker.team().updateStatus(1, SLICE_NANOS, nowNanos);
+        FakeThread blocker = new FakeThread(createQueuedTeam(), 5);
 
         assertThat(runSlices(2 * SLICES_PER_SECOND).count(blocker)).isGreaterThan(600);
     }
 
     @Test
-    void runsOldestQueryOfTeamThatNeverRunsOutOfShortOnes() {
-        FakeThread oldest = startTeam(1, /* isShort= */ false);
-        runSlices(1);
-        addThread(new FakeThread(oldest.team(), /* isShort= */ true));
+    void runsOverdueQueryOfTeamThatNeverRunsOutOfShortOnes() {
+        FakeThread lookups = new FakeThread(createTeam(1), 1);
+        FakeThread large = new FakeThread(lookups.team, 400);
 
-        runSlices(20 * SLICES_PER_SECOND);
-
-        assertThat(runSlices(1000).count(oldest)).isEqualTo(250);
+        assertThat(runSlices(10 * SLICES_PER_SECOND)).containsOnly(lookups);
+        assertThat(runSlices(1000).count(large)).isEqualTo(250);
     }
 
     /** Returns the thread of the last team. */
     private FakeThread startLongTeams(int teamCount) {
         for (int count = 1; count < teamCount; count++) {
-            startTeam(1, /* isShort= */ false);
+            var _ = new FakeThread(createTeam(1), 5);
         }
-        return startTeam(1, /* isShort= */ false);
+        return new FakeThread(createTeam(1), 5);
     }
 
-    private FakeThread startTeam(double weight, boolean isShort) {
-        FakeThread thread = new FakeThread(new TeamRunQueue<>(nowNanos), isShort);
-        thread.team().updateStatus(weight, 0, nowNanos);
-        addThread(thread);
-        return thread;
+    private TeamRunQueue<FakeThread> createTeam(double weight) {
+        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(nowNanos);
+        team.updateStatus(weight, 0, nowNanos);
+        return team;
     }
 
-    private void addThread(FakeThread thread) {
-        queue.addThread(thread, thread.team(), createDeadline(thread), nowNanos);
-    }
-
-    /** A short thread belongs to a new query in each slice, and a long one to a query that was submitted at time 0. */
-    private QueryDeadline createDeadline(FakeThread thread) {
-        if (thread.isShort()) {
-            return new QueryDeadline(0, SLICE_NANOS, 0, nowNanos);
-        }
-        QueryDeadline deadline = new QueryDeadline(LONG_QUERY_NANOS, SLICE_NANOS, 0, 0);
-        deadline.chargeService(QueryDeadline.INITIAL_BUDGET_NANOS, nowNanos);
-        return deadline;
+    /** Returns a team that has a short ticket in its admission queue. */
+    private TeamRunQueue<FakeThread> createQueuedTeam() {
+        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(nowNanos);
+        team.updateStatus(1, SLICE_NANOS, nowNanos);
+        return team;
     }
 
     private Multiset<FakeThread> runSlices(int sliceCount) {
@@ -109,9 +143,8 @@ class RunQueueTest {
             FakeThread lightThread = queue.pollLightThread(nowNanos);
             FakeThread thread = lightThread != null ? lightThread : requireNonNull(queue.pollThread(nowNanos));
             slices.add(thread);
-            nowNanos += SLICE_NANOS;
-            queue.chargeSlice(thread.team(), createDeadline(thread), new Slice(SLICE_NANOS, SLICE_NANOS, nowNanos));
-            addThread(thread);
+            thread.runSlice();
+            queue.addThread(thread, thread.team, thread.query, nowNanos);
         }
         return slices;
     }
