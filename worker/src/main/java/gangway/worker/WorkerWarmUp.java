@@ -32,6 +32,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private static final int ROUND_COUNT = 10;
 
     private static final int PREFAULT_ROUND = 1;
+    private static final double MIN_FREE_MEMORY_FRACTION = 0.25;
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
@@ -109,7 +110,7 @@ final class WorkerWarmUp implements AutoCloseable {
             }
             List<WarmUpScript.Statement> queries =
                     fetchStatements(endpoint, coordinator, new WarmUpScript.QueriesRequest(writeReports));
-            HeapPrefaulter heap = new HeapPrefaulter();
+            HeapPrefaulter heap = new HeapPrefaulter(MIN_FREE_MEMORY_FRACTION);
             for (int round = 0; round < ROUND_COUNT; round++) {
                 for (WarmUpScript.Statement query : queries) {
                     // The loops over rows come first, since they cost a busy worker the most.

@@ -13,7 +13,7 @@ import java.util.List;
 /** Builds the call of {@code bin/run-node} for one node of a local cluster. It adds only what follows from sharing a machine. */
 final class NodeCommandLine {
     private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
-    private static final long INITIAL_WORKER_HEAP_BYTES = 3L << 30;
+    private static final long INITIAL_WORKER_HEAP_BYTES = 2L << 30;
 
     /** With a carrier thread per core, a coordinator wakes one for nearly every event. See journal/jvm-options.md. */
     private static final int CORES_PER_CARRIER = 4;

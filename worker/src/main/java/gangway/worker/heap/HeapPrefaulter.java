@@ -1,5 +1,7 @@
 package gangway.worker.heap;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -40,7 +42,12 @@ public final class HeapPrefaulter {
 
     private final Queue<Step> steps = new ArrayDeque<>();
 
-    public HeapPrefaulter() throws IOException {
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final double minFreeBytes;
+
+    /** It leaves {@code minFreeFraction} of the machine's memory free, so it displaces neither cached files nor other processes. */
+    public HeapPrefaulter(double minFreeFraction) throws IOException {
+        minFreeBytes = minFreeFraction * (double) system.getTotalMemorySize();
         Matcher mapping = MAPPING.matcher(Files.readString(Path.of("/proc/self/smaps"), ISO_8859_1));
         while (mapping.find()) {
             if (mapping.group(3).contains(HUGE_PAGE_FLAG)) {
@@ -52,9 +59,9 @@ public final class HeapPrefaulter {
         }
     }
 
-    /** Returns false once all pages are backed. If the kernel refuses, as before Linux 5.14, they fault at their first use. */
+    /** Returns false once all pages are backed, or too little memory is free. If the kernel refuses, as before Linux 5.14, they fault at their first use. */
     public boolean prefaultNextPages() {
-        Step step = steps.poll();
+        Step step = (double) system.getFreeMemorySize() < minFreeBytes ? null : steps.poll();
         if (step != null) {
             try {
                 var _ = (int) MADVISE.invokeExact(step.address(), step.byteCount(), MADV_POPULATE_WRITE);

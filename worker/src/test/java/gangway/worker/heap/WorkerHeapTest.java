@@ -13,19 +13,20 @@ import org.junit.jupiter.api.Test;
 final class WorkerHeapTest {
     @Test
     void promotedGarbageDoesNotGrowHeap() throws IOException {
-        assertThat(runProgram(GarbageProgram.class)).isLessThan(1L << 30);
+        assertThat(runProgram(GarbageProgram.class, "")).isLessThan(1L << 30);
     }
 
     @Test
-    void prefaultingMakesHeapResident() throws IOException {
+    void prefaultingMakesHeapResidentOnlyWhileMemoryIsFree() throws IOException {
         assumeThat(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
                 .content()
                 .doesNotContain("[never]");
-        assertThat(runProgram(PrefaultProgram.class)).isGreaterThan(192 << 10);
+        assertThat(runProgram(PrefaultProgram.class, "0")).isGreaterThan(192 << 10);
+        assertThat(runProgram(PrefaultProgram.class, "1")).isLessThan(192 << 10);
     }
 
     /** Returns the number that the program prints last. */
-    private static long runProgram(Class<?> program) throws IOException {
+    private static long runProgram(Class<?> program, String argument) throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -35,7 +36,7 @@ final class WorkerHeapTest {
                         "-Xmx4g",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        program.getName())
+                        program.getName(), argument)
                 .redirectErrorStream(true)
                 .start();
         return Long.parseLong(new String(process.getInputStream().readAllBytes(), UTF_8)
@@ -65,7 +66,7 @@ final class WorkerHeapTest {
 
         public static void main(String[] arguments) throws IOException {
 
-            HeapPrefaulter heap = new HeapPrefaulter();
+            HeapPrefaulter heap = new HeapPrefaulter(Double.parseDouble(arguments[0]));
             while (heap.prefaultNextPages()) {}
             System.out.println(
                     Files.readString(Path.of("/proc/self/status")).replaceFirst("(?s).*VmRSS:\\s*(\\d+).*", "$1"));
