@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     private static final int ROUND_COUNT = 16;
 
     private static final int QUERIES_PER_CONNECTION = 2;
+    private static final int INSERTED_ROW_COUNT = 200;
 
     /** Its cache stays apart from that of the clients' statements. */
     private final Planner planner = new Planner();
@@ -56,7 +60,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {
-                for (List<String> queries : Lists.partition(WarmUpPlanner.readQueries(round), QUERIES_PER_CONNECTION)) {
+                for (List<String> queries : Lists.partition(listStatements(round), QUERIES_PER_CONNECTION)) {
                     throttle.awaitIdleCpu();
                     try (InProcessClient client = InProcessClient.connect(coordinator)) {
                         for (String sql : queries) {
@@ -71,6 +75,15 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
             LOG.warn("The warm-up failed, so the first queries will be slower", exception);
         }
+    }
+
+    /** Returns the queries, and an {@code INSERT} of literal rows, which has a path of its own. */
+    static List<String> listStatements(int round) {
+        String rows = IntStream.range(0, INSERTED_ROW_COUNT)
+                .mapToObj(index -> "(" + index + ", 1, 'type 1', '2020-01-02', -12.34, NULL)")
+                .collect(Collectors.joining(", "));
+        return Stream.concat(WarmUpPlanner.readQueries(round).stream(), Stream.of("INSERT INTO details VALUES " + rows))
+                .toList();
     }
 
     /** Starts a coordinator in a {@link FakeCluster} that has {@code tables}. Closing {@code resources} ends both. */

@@ -54,6 +54,7 @@ final class FakeCluster implements AutoCloseable {
         endpoint = RpcEndpoint.bind(config);
         endpoint.onMessage(ManagerMessage.class, this::handleMessage);
         endpoint.onMessage(WorkerMessage.class, (_, _) -> {});
+        endpoint.onMessage(StreamData.class, (_, _) -> {});
         endpoint.onMessage(ConnectPeers.class, (_, _) -> {});
         endpoint.onMessage(WarmUpScript.Offer.class, (_, _) -> {});
         endpoint.onMessage(StartQuery.class, (coordinator, start) -> endpoint.send(coordinator, createReport(start)));

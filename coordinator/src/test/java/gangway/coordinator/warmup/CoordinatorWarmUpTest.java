@@ -26,7 +26,7 @@ final class CoordinatorWarmUpTest {
                     NodeConfig.createLocal("host", directory, List.of(), 0), statements.listTables(), resources);
 
             try (InProcessClient client = InProcessClient.connect(coordinator)) {
-                for (String sql : WarmUpPlanner.readQueries(0)) {
+                for (String sql : CoordinatorWarmUp.listStatements(0)) {
                     client.runQuery(sql);
                 }
                 assertThatThrownBy(() -> client.runQuery("TABLE missing")).hasMessageContaining("42P01");

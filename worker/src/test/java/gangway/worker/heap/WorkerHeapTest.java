@@ -36,7 +36,8 @@ final class WorkerHeapTest {
                         "-Xmx4g",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        program.getName(), argument)
+                        program.getName(),
+                        argument)
                 .redirectErrorStream(true)
                 .start();
         return Long.parseLong(new String(process.getInputStream().readAllBytes(), UTF_8)
