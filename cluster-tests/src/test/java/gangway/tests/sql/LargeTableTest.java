@@ -46,7 +46,7 @@ final class LargeTableTest {
             }
         }
         report.assertNoDifferences();
-        assertThat(report.getComparedCount()).isEqualTo(roundCount * (QUERIES_PER_ROUND + 1));
+        assertThat(report.getComparedCount()).isGreaterThanOrEqualTo(roundCount * QUERIES_PER_ROUND);
     }
 
     private static void runRound(
@@ -63,6 +63,8 @@ final class LargeTableTest {
             createTable(oracle, gangway, grammar, "large", ROW_COUNT);
             createTable(oracle, gangway, grammar, "medium", ROW_COUNT / 2);
             createTable(oracle, gangway, grammar, "small", ROW_COUNT / 50);
+            // PostgreSQL needs quadratic time for a few of the queries, which are then not compared.
+            QueryOutcome.requireSuccess(oracle, "SET statement_timeout = '30s'");
             for (int queryNumber = 1; queryNumber <= QUERIES_PER_ROUND; queryNumber++) {
                 if (queryNumber % QUERIES_PER_WRITE == 0) {
                     grammar.defineConstant("new_row_count", ROW_COUNT / queryNumber);
