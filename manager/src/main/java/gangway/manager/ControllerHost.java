@@ -29,7 +29,7 @@ final class ControllerHost implements RaftHost {
     private final RecoveryHorizon recoveryHorizon = new RecoveryHorizon();
     private final OrderedSender orderedSender;
     private final DeferredSender manifestSender;
-    private final DeferredSender catalogSender;
+    private final DeferredSender replySender;
     private final PeerNetwork peers;
     private final LongSupplier clock;
 
@@ -39,7 +39,7 @@ final class ControllerHost implements RaftHost {
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
         Executor backgroundExecutor = createExecutor("background", 1);
         manifestSender = new DeferredSender(endpoint, backgroundExecutor);
-        catalogSender = new DeferredSender(endpoint, createExecutor("catalog-sender", 2));
+        replySender = new DeferredSender(endpoint, createExecutor("reply-sender", 2));
         controller =
                 new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, backgroundExecutor);
         controller.setReplicatedStateIndex(0);
@@ -145,7 +145,7 @@ final class ControllerHost implements RaftHost {
         List<OutboundMessage> orderedMessages = new ArrayList<>(messages.size());
         for (OutboundMessage outbound : messages) {
             if (outbound instanceof OutboundMessage.Deferred deferred) {
-                (deferred.isForWorker() ? manifestSender : catalogSender).sendMessage(deferred);
+                (deferred.isForWorker() ? manifestSender : replySender).sendMessage(deferred);
             } else {
                 orderedMessages.add(outbound);
             }

@@ -10,13 +10,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
- * Builds, encodes and sends large messages outside the manager's lock. It holds at most one message per recipient, so a
+ * Builds, encodes and sends large messages outside the manager's lock. It holds at most one message per request, so a
  * recipient that asks again does not lengthen the queue. Thread-safe.
  */
 final class DeferredSender {
+    private record Key(String address, long requestId) {}
+
     private final RpcEndpoint endpoint;
     private final Executor executor;
-    private final Map<String, OutboundMessage.Deferred> messagesByAddress = new ConcurrentHashMap<>();
+    private final Map<Key, OutboundMessage.Deferred> messagesByKey = new ConcurrentHashMap<>();
 
     DeferredSender(RpcEndpoint endpoint, Executor executor) {
         this.endpoint = endpoint;
@@ -24,11 +26,11 @@ final class DeferredSender {
     }
 
     void sendMessage(OutboundMessage.Deferred message) {
-        String address = message.address();
-        if (messagesByAddress.put(address, message) == null) {
+        Key key = new Key(message.address(), message.requestId());
+        if (messagesByKey.put(key, message) == null) {
             executor.execute(() -> endpoint.send(
-                    NodeAddress.parse(address),
-                    requireNonNull(messagesByAddress.remove(address)).message()));
+                    NodeAddress.parse(key.address()),
+                    requireNonNull(messagesByKey.remove(key)).message()));
         }
     }
 }

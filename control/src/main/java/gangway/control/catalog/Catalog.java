@@ -82,10 +82,12 @@ public record Catalog(
      * @throws gangway.columnar.SqlException if a change is invalid or conflicts with this version
      */
     public Catalog applyChanges(List<? extends CatalogChange> changes) {
-        if (changes.isEmpty()) {
-            return this;
-        }
-        CatalogDraft draft = new CatalogDraft(this);
+        return changes.isEmpty() ? this : applyChanges(changes, version + 1);
+    }
+
+    /** Applies further changes of the transaction whose commit is {@code commitVersion}. */
+    Catalog applyChanges(List<? extends CatalogChange> changes, long commitVersion) {
+        CatalogDraft draft = new CatalogDraft(this, commitVersion);
         for (CatalogChange change : changes) {
             switch (change) {
                 case CatalogChange.DefinitionChange definition -> new DefinitionEditor(draft).applyChange(definition);

@@ -24,9 +24,9 @@ final class CatalogDraft {
     private ViewIndex viewIndex;
     private StorageUsage usage;
 
-    CatalogDraft(Catalog base) {
+    CatalogDraft(Catalog base, long version) {
         this.base = base;
-        version = base.version() + 1;
+        this.version = version;
         schemas = new MapDraft<>(base.schemas());
         relationIds = new MapDraft<>(base.relationIds());
         tables = new MapDraft<>(base.tables());

@@ -13,11 +13,10 @@ public final class StorageLimits {
     private StorageLimits() {}
 
     /**
-     * Returns {@code base} with {@code changes} applied, or throws if they add a table or rows beyond a limit of
+     * Throws if {@code changes}, which lead to {@code result}, add a table or rows beyond a limit of
      * {@code base}. Deletions and compactions are always allowed, so that a team can free space.
      */
-    public static Catalog applyWithinLimits(Catalog base, List<CatalogChange> changes) {
-        Catalog result = base.applyChanges(changes);
+    public static void checkChanges(Catalog base, List<CatalogChange> changes, Catalog result) {
         Set<String> growingTeams = new TreeSet<>();
         for (CatalogChange change : changes) {
             Table table = findGrowingTable(change, result);
@@ -26,7 +25,6 @@ public final class StorageLimits {
             }
         }
         growingTeams.forEach(team -> checkTeam(team, base, result, 0));
-        return result;
     }
 
     private static @Nullable Table findGrowingTable(CatalogChange change, Catalog catalog) {

@@ -39,8 +39,8 @@ final class CatalogServer {
                 : new Transfer(
                         catalog.version(), Suppliers.memoize(() -> CatalogChunk.splitCatalog(catalog)), timeMillis);
         transfersByVersion.put(transfer.version(), transfer);
-        context.messages.add(
-                new OutboundMessage.Deferred(sender, /* isForWorker= */ false, () -> createReply(request, transfer)));
+        context.messages.add(new OutboundMessage.Deferred(
+                sender, /* isForWorker= */ false, 0, () -> createReply(request, transfer)));
     }
 
     void removeIdleTransfers(long timeMillis) {

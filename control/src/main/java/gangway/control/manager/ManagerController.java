@@ -11,6 +11,7 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.ReadResult;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,9 +95,12 @@ public final class ManagerController {
             }
             case ManagerMessage.Read read -> {
                 if (context.state.getStateIndex() >= read.minStateIndex()) {
-                    var reply = new CoordinatorMessage.ReadReply(
-                            read.bootId(), read.requestId(), context.state.readState(read.request()));
-                    context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
+                    Supplier<ReadResult> result = context.state.prepareRead(read.request());
+                    context.messages.add(new OutboundMessage.Deferred(
+                            sender,
+                            /* isForWorker= */ false,
+                            read.requestId(),
+                            () -> new CoordinatorMessage.ReadReply(read.bootId(), read.requestId(), result.get())));
                 }
             }
             case ManagerMessage.CatalogRequest request -> catalogServer.onRequest(sender, request, timeMillis);

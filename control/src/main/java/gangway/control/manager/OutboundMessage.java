@@ -16,9 +16,10 @@ public sealed interface OutboundMessage {
 
     /**
      * A large message that any thread may build, outside the order of the others. Its recipient asks again if it does not
-     * arrive, so the host may drop it in favor of a later one to the same address.
+     * arrive, so the host may drop it in favor of a later one with the same address and {@code requestId}.
      */
-    record Deferred(String address, boolean isForWorker, Supplier<?> builder) implements OutboundMessage {
+    record Deferred(String address, boolean isForWorker, long requestId, Supplier<?> builder)
+            implements OutboundMessage {
         @Override
         public Object message() {
             return builder.get();

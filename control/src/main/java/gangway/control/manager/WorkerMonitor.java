@@ -130,6 +130,7 @@ final class WorkerMonitor {
             context.messages.add(new OutboundMessage.Deferred(
                     worker.getAddress(),
                     /* isForWorker= */ true,
+                    0,
                     () -> new WorkerMessage.ManifestReply(
                             heartbeat.identity().bootId(), builder.buildManifest(timeMillis))));
         }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,7 +199,12 @@ public final class ClusterStateMachine {
     }
 
     public ReadResult readState(ReadRequest request) {
-        return new StateReader(catalog, scheduler, tickets, coordinators).readState(request);
+        return prepareRead(request).get();
+    }
+
+    /** Captures what {@code request} reads. Any thread may then compute the result. */
+    public Supplier<ReadResult> prepareRead(ReadRequest request) {
+        return new StateReader(catalog, scheduler, tickets, coordinators).prepareRead(request);
     }
 
     public ClusterSnapshot createSnapshot() {
@@ -358,7 +364,8 @@ public final class ClusterStateMachine {
         Catalog newCatalog;
         try {
             validateTransaction(commit);
-            newCatalog = StorageLimits.applyWithinLimits(catalog, changes);
+            newCatalog = catalog.applyChanges(changes);
+            StorageLimits.checkChanges(catalog, changes, newCatalog);
         } catch (RuntimeException exception) {
             // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
             SqlError error = SqlError.fromThrowable(exception);

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.base.Suppliers;
 import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.admission.QueueExplainer;
@@ -15,14 +16,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link ReadRequest}. It changes nothing, so its behavior is no part of the stored format. */
 record StateReader(
         Catalog catalog, AdmissionScheduler scheduler, TicketRegistry tickets, CoordinatorRegistry coordinators) {
-    ReadResult readState(ReadRequest request) {
+    Supplier<ReadResult> prepareRead(ReadRequest request) {
+        if (request instanceof ReadRequest.SearchTickets search
+                && search.state().isFinished()) {
+            Stream<Ticket> candidates = tickets.history.streamCandidates(search.team(), search.state());
+            return Suppliers.memoize(() -> new ReadResult.Tickets(
+                    candidates
+                            .filter(ticket -> ticket.state() == search.state() && matchesTeam(search, ticket.team()))
+                            .limit(search.maxCount())
+                            .toList(),
+                    0));
+        }
+        return Suppliers.ofInstance(readState(request));
+    }
+
+    private ReadResult readState(ReadRequest request) {
         return switch (request) {
             case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
             case ReadRequest.GetTicketOfRequest(RequestKey key) -> readTicket(tickets.requests.findTicketId(key));
@@ -32,7 +47,7 @@ record StateReader(
                 new ReadResult.Tickets(describeUnfinished(tickets.listTickets()), tickets.history.getCursor());
             case ReadRequest.ListFinishedTickets(long cursor, boolean includesTexts) ->
                 tickets.history.listPage(cursor, includesTexts);
-            case ReadRequest.SearchTickets search -> new ReadResult.Tickets(searchTickets(search), 0);
+            case ReadRequest.SearchTickets search -> new ReadResult.Tickets(searchUnfinished(search), 0);
             case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(describeUnfinished(listQueueHeads()), 0);
             case ReadRequest.ListTeamActivities() ->
                 new ReadResult.TeamActivities(
@@ -64,18 +79,14 @@ record StateReader(
                         : null);
     }
 
-    private List<Ticket> searchTickets(ReadRequest.SearchTickets search) {
-        Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
-        if (search.state().isFinished()) {
-            return tickets.history
-                    .streamCandidates(search.team(), search.state())
-                    .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
-                    .limit(search.maxCount())
-                    .toList();
-        }
+    private static boolean matchesTeam(ReadRequest.SearchTickets search, String team) {
+        return search.team() == null || team.equals(search.team());
+    }
+
+    private List<Ticket> searchUnfinished(ReadRequest.SearchTickets search) {
         boolean isQueued = search.state() == TicketState.QUEUED;
         return describeUnfinished(tickets.listTickets().stream()
-                .filter(ticket -> ticket.admission.isQueued() == isQueued && matchesTeam.test(ticket.request.team()))
+                .filter(ticket -> ticket.admission.isQueued() == isQueued && matchesTeam(search, ticket.request.team()))
                 .limit(search.maxCount())
                 .toList());
     }

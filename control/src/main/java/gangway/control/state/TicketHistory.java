@@ -136,17 +136,21 @@ public final class TicketHistory {
                 startPosition == getFirstPosition() ? 0 : startPosition);
     }
 
-    /** Returns a superset of the tickets in {@code state}, newest first. A null {@code team} matches every team. */
+    /**
+     * Returns a superset of the tickets in {@code state}, newest first. A null {@code team} matches every team.
+     * Any thread may consume the stream, which decodes blocks as it reaches them.
+     */
     Stream<Ticket> streamCandidates(@Nullable String team, TicketState state) {
+        long firstPosition = getFirstPosition();
         return Streams.stream(Iterables.concat(
-                newestTickets.reversed(),
-                FluentIterable.from(blocksByPosition.reversed().entrySet())
+                List.copyOf(newestTickets).reversed(),
+                FluentIterable.from(new TreeMap<>(blocksByPosition).reversed().entrySet())
                         .filter(entry -> entry.getValue().get().mayContain(team, state))
                         .transformAndConcat(entry -> entry.getValue()
                                 .get()
                                 .decodeTickets(true)
                                 .subList(
-                                        Math.clamp(getFirstPosition() - entry.getKey(), 0, BLOCK_TICKET_COUNT),
+                                        Math.clamp(firstPosition - entry.getKey(), 0, BLOCK_TICKET_COUNT),
                                         BLOCK_TICKET_COUNT)
                                 .reversed())));
     }

@@ -477,7 +477,10 @@ final class QueryExecution implements Attempt.Listener {
             return null; // Another attempt would read the same version.
         }
         try {
-            var _ = StorageLimits.applyWithinLimits(controlPlane.getCatalog(), appendToTransaction(write));
+            Catalog base = controlPlane.getCatalog();
+            List<CatalogChange> changes = appendToTransaction(write);
+            StorageLimits.checkChanges(
+                    base, changes, specification.transaction().overlay().apply(base, changes));
             return null;
         } catch (SqlException exception) {
             return exception.getState() == SqlState.SERIALIZATION_FAILURE

@@ -81,7 +81,7 @@ public record QuerySpecification(
     }
 
     Catalog applyTransaction(Catalog catalog) {
-        return transaction.selectBase(catalog).applyChanges(transaction.changes());
+        return transaction.overlay().apply(transaction.selectBase(catalog), transaction.changes());
     }
 
     /** Returns whether other connections and coordinators can ask for the result. */

@@ -6,6 +6,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.coordinator.cluster.SnapshotPin;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot the completed pin of a {@code REPEATABLE READ} transaction, or null to read the latest version
  * @param areWritesOpen false once the managers have aborted one of the writes, whose files are then deleted
+ * @param overlay applies changes to a committed catalog
  */
 public record TransactionView(
-        List<CatalogChange> changes, @Nullable SnapshotPin snapshot, BooleanSupplier areWritesOpen) {
-    public static final TransactionView EMPTY = new TransactionView(List.of(), null, () -> true);
+        List<CatalogChange> changes,
+        @Nullable SnapshotPin snapshot,
+        BooleanSupplier areWritesOpen,
+        BiFunction<Catalog, List<CatalogChange>, Catalog> overlay) {
+    public static final TransactionView EMPTY = new TransactionView(List.of(), null, () -> true, Catalog::applyChanges);
 
     /** Returns the committed version that the transaction reads. Throws 40001 if its snapshot or a write has been lost. */
     public Catalog selectBase(Catalog latest) {

@@ -9,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogOverlay;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.ticket.RequestRecord;
@@ -72,6 +73,7 @@ public final class Transaction {
     private volatile TransactionStatus status = TransactionStatus.IDLE;
     private volatile Settings settings;
     private long startTimeMicros;
+    private CatalogOverlay catalogOverlay = new CatalogOverlay();
     private @Nullable Catalog overlay;
     private @Nullable Catalog overlayBase;
     private long lastSavepointId;
@@ -151,7 +153,8 @@ public final class Transaction {
         return new TransactionView(
                 getChanges(),
                 snapshot == null ? null : snapshot.pin(),
-                () -> controlPlane.getOpenWriteTicketIds().containsAll(ticketIds));
+                () -> controlPlane.getOpenWriteTicketIds().containsAll(ticketIds),
+                catalogOverlay::applyChanges);
     }
 
     public boolean hasSnapshot() {
@@ -188,7 +191,7 @@ public final class Transaction {
         if (overlay == null || overlayReplicaVersion != replica.version()) {
             TransactionView view = captureView();
             overlayBase = view.selectBase(replica);
-            overlay = overlayBase.applyChanges(view.changes());
+            overlay = catalogOverlay.applyChanges(overlayBase, view.changes());
             overlayReplicaVersion = replica.version();
         }
         return overlay;
@@ -386,6 +389,7 @@ public final class Transaction {
         overlay = null;
         startTimeMicros = 0;
         overlayBase = null;
+        catalogOverlay = new CatalogOverlay();
         statementCount = 0;
         isInScript = false;
     }
