@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -194,5 +195,23 @@ class CoordinatorFailureTest extends ExecutionTestBase {
                 return rows.getString(1);
             }
         });
+    }
+
+    @Test
+    void explainsTheWaitWhileTheManagersHaveNoLeader() throws Exception {
+        try (Connection connection = nodes.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = 500");
+            nodes.pauseNode("manager-0");
+            try {
+                TestCluster.waitUntilAsserted(() -> {
+                    assertThatThrownBy(() -> statement.execute(ExecutionCluster.CHECKSUM_SQL))
+                            .hasMessageContaining("statement timeout");
+                    assertThat((Throwable) statement.getWarnings()).hasMessageContaining("elect a leader");
+                });
+            } finally {
+                nodes.resumeNode("manager-0");
+            }
+        }
     }
 }

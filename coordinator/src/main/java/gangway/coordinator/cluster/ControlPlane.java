@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * only with {@link SqlException}. Cancelling it does not withdraw the request.
  */
 public final class ControlPlane {
+    /** Longer than an election takes. */
+    private static final long LEADER_TIMEOUT_MILLIS = 3_000;
+
     private final NodeTimer renewalTimer = new NodeTimer("coordinator-renewal");
 
     /** Its queue is lock-free, so that it does not wait for virtual threads there either. */
@@ -74,6 +77,7 @@ public final class ControlPlane {
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
     private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
     private volatile Catalog catalog = Catalog.INITIAL;
+    private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
     public ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
@@ -96,6 +100,10 @@ public final class ControlPlane {
     /** Returns the catalog replica, which may lack recent commits of other coordinators. */
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public boolean hasLeader() {
+        return NodeTimer.readClockMillis() - leaderHeardAtMillis < LEADER_TIMEOUT_MILLIS;
     }
 
     /** Completes with a catalog that includes every commit that preceded this call. */
@@ -183,6 +191,9 @@ public final class ControlPlane {
     }
 
     public void onMessage(NodeAddress sender, CoordinatorMessage message) {
+        if (message instanceof CoordinatorMessage.EventBatch) {
+            leaderHeardAtMillis = NodeTimer.readClockMillis();
+        }
         runStep(_ -> controller.onMessage(sender.toString(), message, NodeTimer.readClockMillis()));
     }
 

@@ -222,6 +222,7 @@ final class TicketClient {
 
     private QueryHandle submitSpecification(QuerySpecification specification) {
         session.getCancellation().throwIfCanceled();
+        session.reportMissingLeader();
         QueryHandle handle = session.getServices().queries().submitQuery(specification);
         session.getCancellation().setTarget(handle::cancel);
         return handle;

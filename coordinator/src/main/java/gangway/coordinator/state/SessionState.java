@@ -134,7 +134,16 @@ public final class SessionState {
 
     /** Waits until the catalog replica includes every commit that preceded this call. */
     public void synchronizeCatalog() {
+        reportMissingLeader();
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
+    }
+
+    /** Tells the client why its statement is about to wait, if the managers have no leader. */
+    public void reportMissingLeader() {
+        if (!services.getControlPlane().hasLeader()) {
+            sendNotice(
+                    "waiting for the managers to elect a leader: a majority must be reachable, and a manager that has restarted also needs a majority of the others");
+        }
     }
 
     /** Throws if the transaction's definitions exceed a limit. An administrator has none. */
