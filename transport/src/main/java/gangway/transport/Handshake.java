@@ -21,14 +21,20 @@ record Handshake(NodeAddress address, long bootId, long clusterId) {
     static final int PROTOCOL_VERSION = 4;
     private static final int FIXED_BYTES = 28;
 
+    /** The rest differs between versions. */
+    private static final int VERSION_END_OFFSET = 8;
+
     static Handshake decode(ByteBuffer payload) throws ProtocolException {
-        if (payload.remaining() < FIXED_BYTES || payload.getInt() != MAGIC) {
+        if (payload.remaining() < VERSION_END_OFFSET || payload.getInt() != MAGIC) {
             throw new ProtocolException("the peer is not a Gangway node");
         }
         int version = payload.getInt();
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolException("the peer uses node protocol version %s, but this node supports only version %s"
                     .formatted(version, PROTOCOL_VERSION));
+        }
+        if (payload.remaining() < FIXED_BYTES - VERSION_END_OFFSET) {
+            throw new ProtocolException("the peer's handshake is truncated");
         }
         long bootId = payload.getLong();
         long clusterId = payload.getLong();
