@@ -46,6 +46,7 @@ public final class HealthAggregator {
     /** A node's latest report, and since when its reports have named each unreachable worker. */
     private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
 
+    private final FalseAlarms falseAlarms = new FalseAlarms();
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
 
@@ -76,7 +77,8 @@ public final class HealthAggregator {
             return ClusterHealth.HEALTHY;
         }
         int maxCount = getMaxAvoidedCount(workers.size());
-        Set<Integer> unreachableWorkers = coverBrokenLinks(listBrokenLinks(isAlive), workers, maxCount);
+        Set<Integer> unreachableWorkers = coverBrokenLinks(listBrokenLinks(isAlive, nowMillis), workers, maxCount);
+        falseAlarms.updateVerdict(unreachableWorkers, isAlive, nowMillis);
         Multiset<Integer> slowReports = HashMultiset.create();
         evidenceByReporter
                 .values()
@@ -94,12 +96,13 @@ public final class HealthAggregator {
                 slowWorkers.size() <= maxCount ? slowWorkers : Set.of());
     }
 
-    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive) {
+    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, long nowMillis) {
+        long cutoffMillis = nowMillis - falseAlarms.getDelayMillis(nowMillis);
         Set<BrokenLink> links = new HashSet<>();
         evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
                 .forEach((workerIndex, sinceMillis) -> {
-                    if (isAlive.test(workerIndex)) {
-                        links.add(new BrokenLink(reporter, workerIndex, evidence.receivedAtMillis() - sinceMillis));
+                    if (isAlive.test(workerIndex) && sinceMillis <= cutoffMillis) {
+                        links.add(new BrokenLink(reporter, workerIndex, cutoffMillis - sinceMillis));
                     }
                 }));
         return links;

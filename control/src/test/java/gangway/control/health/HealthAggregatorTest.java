@@ -77,6 +77,22 @@ final class HealthAggregatorTest {
         assertThat(findUnreachableWorkers(0)).isEmpty();
     }
 
+    @Test
+    void delaysVerdictsForSomeTimeAfterAFalseAlarm() {
+        Integer[] peers = IntStream.range(10, 30).boxed().toArray(Integer[]::new);
+        reportLinks(0, 5, peers);
+        assertThat(findUnreachableWorkers(0)).containsExactly(5);
+        reportLinks(500, 5);
+        assertThat(findUnreachableWorkers(500)).isEmpty();
+
+        reportLinks(1000, 6, peers);
+        assertThat(findUnreachableWorkers(2000)).isEmpty();
+        assertThat(findUnreachableWorkers(3000)).containsExactly(6);
+
+        reportLinks(60_000, 7, peers);
+        assertThat(findUnreachableWorkers(60_000)).containsExactly(7);
+    }
+
     private void reportLastingLinks(int reporter, Integer... peers) {
         reportLinks(-HealthAggregator.PERSISTENCE_MILLIS / 2, reporter, peers);
         reportLinks(0, reporter, peers);
