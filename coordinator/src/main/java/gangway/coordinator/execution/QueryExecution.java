@@ -104,7 +104,9 @@ final class QueryExecution implements Attempt.Listener {
         controlPlane = services.controlPlane();
         plans = createPlanSelector(specification, services);
         InputBuffer input = specification.findInput();
-        splits = specification.startsWithSplits() ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS) : null;
+        splits = specification.startsWithSplits()
+                ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS, SplitSequence.ASSUMED_LOST_MILLIS)
+                : null;
         retries = new RetryPolicy(specification.request(), () -> input == null || input.isReplayable());
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
@@ -500,7 +502,7 @@ final class QueryExecution implements Attempt.Listener {
             splits.onAttemptLost(failure);
         } else if (failure instanceof FailureCause.NodeLoss
                 && retries.recordLoss(runTime.toMillis(), statistics.getMaxTaskWorkMillis())) {
-            splits = new SplitSequence(runTime.toMillis());
+            splits = new SplitSequence(runTime.toMillis(), statistics.getMaxTaskWorkMillis());
         }
         TicketLog.logRetry(grant, failure.error());
         if (FailureCause.isLackOfSpace(failure.error()) && grant.attempt() <= MAX_WAIVER_COUNT) {

@@ -32,7 +32,12 @@ final class SplitSequence implements AutoCloseable {
     /** All outputs pass through the coordinator and one worker, which is slower than a repetition beyond this size. */
     private static final long MAX_OUTPUT_BYTES = 1L << 30;
 
+    private static final long MIN_OUTPUT_LIMIT_BYTES = 32 << 20;
+
+    private static final long OUTPUT_BYTES_PER_WORK_MILLI = 32 << 10;
+
     private final long lostMillis;
+    private final long maxOutputBytes;
     private SplitProgress<ResultSpool> progress;
     private @Nullable SplittablePlan plan;
     private @Nullable Catalog readCatalog;
@@ -40,8 +45,10 @@ final class SplitSequence implements AutoCloseable {
     private long splitStartMillis;
     private boolean isAbandoned;
 
-    SplitSequence(long lostMillis) {
+    /** {@code workMillis} is the part of {@code lostMillis} for which the busiest task worked. */
+    SplitSequence(long lostMillis, long workMillis) {
         this.lostMillis = lostMillis;
+        maxOutputBytes = Math.clamp(OUTPUT_BYTES_PER_WORK_MILLI * workMillis, MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_BYTES);
         progress = new SplitProgress<>(lostMillis);
     }
 
@@ -65,7 +72,7 @@ final class SplitSequence implements AutoCloseable {
         // The output of a partial aggregation hardly grows with the split, so the first ones predict too much.
         if (split != null
                 && outputs.stream().mapToLong(ResultSpool::getByteCount).sum()
-                        > MAX_OUTPUT_BYTES * Math.sqrt(progress.getFinishedFraction())) {
+                        > maxOutputBytes * Math.sqrt(progress.getFinishedFraction())) {
             abandonSplits();
         }
         if (plan == null) {
