@@ -8,8 +8,11 @@ public final class Costs {
     /** The work of one more stage, without its rows. */
     public static final double STAGE_WORK = 2_000_000;
 
-    /** An exchange with more tasks than this on either side always goes through a forwarding stage. */
-    public static final int MAX_DIRECT_PEER_COUNT = 128;
+    /** An exchange with more tasks than this on either side is expected to go through a forwarding stage. */
+    private static final int MAX_DIRECT_PEER_COUNT = 128;
+
+    /** Beyond this cluster size, the buffers of connections between all workers would waste memory. */
+    public static final int MAX_FULL_MESH_WORKER_COUNT = 512;
 
     /** The work of opening and ending one stream, on both sides. */
     private static final double STREAM_WORK = 30_000;
@@ -24,6 +27,9 @@ public final class Costs {
     private static final double MAX_STREAM_OVERHEAD = 0.25;
     /** The weight of the busiest task, which decides latency, against total work, which decides throughput. */
     private static final double LATENCY_WEIGHT = 4;
+
+    /** The part of a stage's idle time that other queries are not expected to use. */
+    private static final double SKEW_WEIGHT = 0.25;
     /** The number of entries from which a hash table no longer fits in a core's cache. */
     private static final double CACHED_ENTRY_COUNT = 100_000;
 
@@ -72,6 +78,10 @@ public final class Costs {
         double sideWork = work / 2;
         return weighWork(sideWork, 1.0 / producerCount)
                 + weighWork(sideWork, Math.max(1.0 / consumerCount, largestKeyShare));
+    }
+
+    public static double estimateStreams(int streamCount) {
+        return STREAM_WORK * streamCount;
     }
 
     /** Returns whether two steps cost less than one, for producers and consumers in the given parts of the worker grid. */
@@ -127,6 +137,11 @@ public final class Costs {
         return 5 * rowCount + 15 * retainedRowCount * Math.log1p(retainedRowCount);
     }
 
+    /** Returns the work that is lost while the other tasks of a stage wait for the one that gets {@code keyShare} of the rows. */
+    public static double estimateSkew(double work, double keyShare, int taskCount) {
+        return SKEW_WEIGHT * work * Math.max(0, keyShare * taskCount - 1);
+    }
+
     /** Returns whether a key with {@code keyShare} of the rows would add half as much again to the task that gets it. */
     public static boolean isHotKey(double keyShare, int taskCount) {
         return keyShare * taskCount > 0.5;
@@ -134,7 +149,8 @@ public final class Costs {
 
     /** Returns the number of tasks for a stage that reads hash partitions from {@code producerCount} tasks. */
     public static int chooseTaskCount(double work, int producerCount, int maxTaskCount) {
-        double streamsPerTask = producerCount > MAX_DIRECT_PEER_COUNT ? 2 * Math.sqrt(producerCount) : producerCount;
+        double streamsPerTask =
+                producerCount > 2 * MAX_DIRECT_PEER_COUNT ? 2 * Math.sqrt(producerCount) : producerCount;
         double affordableCount = MAX_STREAM_OVERHEAD * work / (STREAM_WORK * streamsPerTask);
         return Math.clamp((long) Math.min(work / TASK_WORK, affordableCount), 1, maxTaskCount);
     }

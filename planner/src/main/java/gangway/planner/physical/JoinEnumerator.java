@@ -41,6 +41,8 @@ final class JoinEnumerator {
     /** Aggregating below a join must be estimated to divide the row count by at least this. */
     private static final double MIN_AGGREGATION_REDUCTION = 3;
 
+    private static final double MIN_HOT_KEY_REDUCTION = 1.25;
+
     private final JoinGraph graph;
     private final PlanContext context;
     private final @Nullable Aggregation aggregation;
@@ -287,7 +289,11 @@ final class JoinEnumerator {
         for (JoinTree tree : List.copyOf(set.trees)) {
             int taskCount = tree.locality().taskCount();
             double rowCount = estimatePartialRows(keys, set.rowCount, tree.locality());
-            if (rowCount * MIN_AGGREGATION_REDUCTION <= set.rowCount && set.rowCount > Batch.MAX_ROW_COUNT) {
+            // Any reduction also spares the task that would otherwise receive all rows of a hot key.
+            boolean hasHotKey = keys.size() == 1
+                    && Costs.isHotKey(context.estimateValues(keys.getFirst()).estimateLargestShare(false), taskCount);
+            if (rowCount * (hasHotKey ? MIN_HOT_KEY_REDUCTION : MIN_AGGREGATION_REDUCTION) <= set.rowCount
+                    && set.rowCount > Batch.MAX_ROW_COUNT) {
                 double work = Costs.estimateAggregation(
                                 set.rowCount,
                                 rowCount / taskCount,

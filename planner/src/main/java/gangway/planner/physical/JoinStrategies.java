@@ -190,6 +190,7 @@ final class JoinStrategies {
         double joinWork = estimateJoinWork(
                 context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
         double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, probeShare))
+                + (probeMovement == Movement.REPARTITION ? Costs.estimateSkew(joinWork, probeShare, taskCount) : 0)
                 + estimateMovement(probe, probeMovement, probeShare, taskCount)
                 + estimateMovement(build, buildMovement, buildShare, taskCount);
         if (Double.isFinite(cost)) {

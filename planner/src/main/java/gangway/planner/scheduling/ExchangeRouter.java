@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * along its producer's row of the {@link WorkerGrid}, and from there along its consumer's column.
  */
 final class ExchangeRouter {
+    /** One task would take longer for more streams than a forwarding stage does. */
+    private static final int MAX_DIRECT_WIDTH = 256;
+
+    /** The direct streams of many wider exchanges would in time connect all pairs of workers. */
+    private static final int MAX_DIRECT_WIDTH_WITHOUT_MESH = 64;
+
     private final WorkerGrid grid;
 
     ExchangeRouter(WorkerGrid grid) {
@@ -37,9 +43,9 @@ final class ExchangeRouter {
     @Nullable
     StageDraft routeExchange(StageDraft producer, int[] consumers, @Nullable PlanNode reader) {
         int[] producers = producer.workers;
-        // On a large cluster, the direct streams of many moderately wide queries would in time connect all pairs.
-        int maxDirectWidth =
-                Costs.MAX_DIRECT_PEER_COUNT / (grid.getWorkerCount() > Costs.MAX_DIRECT_PEER_COUNT ? 2 : 1);
+        int maxDirectWidth = grid.getWorkerCount() <= Costs.MAX_FULL_MESH_WORKER_COUNT
+                ? MAX_DIRECT_WIDTH
+                : MAX_DIRECT_WIDTH_WITHOUT_MESH;
         boolean isWide = Math.max(producers.length, consumers.length) > maxDirectWidth;
         if (isWide || Costs.isForwardingCheaper(0, producers.length, consumers.length, 1, 1)) {
             List<int[]> rows = grid.groupByRow(producers);
