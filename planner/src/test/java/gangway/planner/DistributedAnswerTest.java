@@ -103,7 +103,7 @@ class DistributedAnswerTest {
                         column,
                         TYPES.get(random.nextInt(TYPES.size())),
                         (int) Math.pow(10, 1 + random.nextInt(6)),
-                        random.nextInt(3) == 0))
+                        random.nextInt(3) == 0 ? 0.5 : 0))
                 .toArray(FakeCatalog.Column[]::new);
         TableDefinition table = catalog.addTable(
                 name,

@@ -42,9 +42,9 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     private final List<StoredTable> tables = new ArrayList<>();
 
     /** A column with the values from 0 to {@code distinctCount - 1}. If it is skewed, half of the rows have 1. */
-    record Column(String name, DataType type, int distinctCount, boolean isSkewed) {
+    record Column(String name, DataType type, int distinctCount, double topValueFraction) {
         Column(String name, DataType type, int distinctCount) {
-            this(name, type, distinctCount, false);
+            this(name, type, distinctCount, 0);
         }
     }
 
@@ -190,9 +190,12 @@ final class FakeCatalog implements RelationResolver, DataLayout {
                     new LongVector(LongStream.range(0, distinctCount).toArray(), null), distinctCount);
             return collector.build();
         });
-        FrequentValues frequentValues =
-                new FrequentValues(List.of(new FrequentValues.Entry(KeyHash.hashLong(1), getRowCount(tableId) / 2)));
-        return column.isSkewed
+        FrequentValues frequentValues = new FrequentValues(LongStream.of(1, 2)
+                .filter(rank -> rank * column.topValueFraction <= 0.5)
+                .mapToObj(rank -> new FrequentValues.Entry(
+                        KeyHash.hashLong(rank), (long) (column.topValueFraction * getRowCount(tableId)) / rank))
+                .toList());
+        return column.topValueFraction > 0
                 ? new ColumnStatistics(
                         0, 0, uniform.minimum(), uniform.maximum(), uniform.distinctSketch(), frequentValues)
                 : uniform;

@@ -110,7 +110,7 @@ class PlanShapeTest {
                 distribution,
                 40_000_000,
                 id,
-                new FakeCatalog.Column("shipment_id", DataType.BIGINT, 4_000_000, true));
+                new FakeCatalog.Column("shipment_id", DataType.BIGINT, 4_000_000, 0.5));
 
         DistributedPlan plan = planQuery("SELECT id, lane_id FROM scans JOIN shipments USING (shipment_id)");
 

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -220,6 +221,60 @@ class SchedulingTest {
                 .hasSize(400)
                 .doesNotHaveDuplicates();
         assertThat(plan.isValid(catalog)).isTrue();
+    }
+
+    @Test
+    void sendsLookupsToTheReplicasWithoutBacklog() {
+        FakeCatalog catalog = FakeCatalog.createFreight(3);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT name FROM customers WHERE customer_id = 1");
+        ExecutionTarget target = new ExecutionTarget(catalog, 48, Set.of(), worker -> worker == 1 ? 1e8 : worker * 1e6);
+
+        assertThat(IntStream.range(0, 200)
+                        .map(_ -> query.planDistributed(target).vector().getWorkers()[0]))
+                .containsOnly(0, 2);
+    }
+
+    @Test
+    void givesMoreThreadsToTheTaskOfALargeShard() {
+        FakeCatalog catalog = FakeCatalog.createFreight(64);
+        catalog.setShardRowCount("charges", 9, 4_000_000);
+
+        DistributedPlan plan = catalog.planQuery(planner, "SELECT max(amount * amount) FROM charges");
+
+        assertThat(plan.tasks())
+                .filteredOn(task -> task.threadCount() > 1)
+                .singleElement()
+                .satisfies(task -> assertThat(task.scans().getFirst().shards()).containsExactly(9));
+    }
+
+    @Test
+    void shufflesDirectlyBetweenCombinedTasksAndAggregatesHotKeysFirst() {
+        FakeCatalog catalog = new FakeCatalog(400);
+        catalog.addTable(
+                "sales",
+                new Distribution.Hashed(List.of(0), 400),
+                90_000_000,
+                new FakeCatalog.Column("id", DataType.BIGINT, 4_000_000),
+                new FakeCatalog.Column("buyer_id", DataType.BIGINT, 1_600_000, 0.04),
+                new FakeCatalog.Column("item_id", DataType.BIGINT, 4_000_000));
+        catalog.addTable(
+                "buyers",
+                new Distribution.Hashed(List.of(0), 40),
+                1_600_000,
+                new FakeCatalog.Column("id", DataType.BIGINT, 1_600_000),
+                new FakeCatalog.Column("code", DataType.BIGINT, 1_600_000));
+
+        Stage shuffle = catalog.planQuery(planner, "SELECT item_id, count(*) FROM sales GROUP BY 1")
+                .stages()
+                .getFirst();
+        List<Stage> skewedStages = catalog.planQuery(
+                        planner,
+                        "SELECT b.id, code, sum(item_id) FROM sales JOIN buyers b ON b.id = buyer_id GROUP BY 1, 2")
+                .stages();
+
+        assertThat(shuffle.workers()).hasSizeLessThan(200);
+        assertThat(shuffle.streamGroups()).hasSize(1);
+        assertThat(skewedStages.getFirst().root()).isInstanceOf(Aggregate.class);
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,9 +14,6 @@ import java.util.random.RandomGenerator;
  */
 final class SlowStart {
     static final long DURATION_MILLIS = 30_000;
-
-    /** With fewer statements in flight, even a cold worker builds no queue. */
-    static final int MIN_STATEMENT_COUNT = 32;
 
     /** If more than one worker in this many is new, the others cannot take their load. */
     private static final int WORKERS_PER_NEW_WORKER = 8;
@@ -39,12 +35,9 @@ final class SlowStart {
     }
 
     /** Returns the workers that one plan avoids. A worker's share grows with the square of its age. */
-    synchronized Set<Integer> drawAvoidedWorkers(
-            int workerCount, IntSupplier statementCount, RandomGenerator random, long nowMillis) {
+    synchronized Set<Integer> drawAvoidedWorkers(int workerCount, RandomGenerator random, long nowMillis) {
         startMillisByWorker.values().removeIf(startMillis -> nowMillis - startMillis >= DURATION_MILLIS);
-        if (startMillisByWorker.isEmpty()
-                || startMillisByWorker.size() * WORKERS_PER_NEW_WORKER > workerCount
-                || statementCount.getAsInt() < MIN_STATEMENT_COUNT) {
+        if (startMillisByWorker.isEmpty() || startMillisByWorker.size() * WORKERS_PER_NEW_WORKER > workerCount) {
             return Set.of();
         }
         Set<Integer> avoidedWorkers = new HashSet<>();

@@ -4,27 +4,23 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * For each worker, a moving average of the time that its recent tasks spent in the network and waiting for a core. Plans
- * use it to move shards to less loaded replicas. Thread-safe.
+ * For each worker, the latest estimate of the time that a task spends in the network and waiting for a core. Plans use it
+ * to move shards to less loaded replicas. Thread-safe.
  */
 final class WorkerDelays {
     private static final long MAX_AGE_MILLIS = 3_000;
-    private static final double SAMPLE_WEIGHT = 0.25;
 
-    private record Average(double delayNanos, long expiryMillis) {}
+    private record Delay(long nanos, long expiryMillis) {}
 
-    private final Map<Integer, Average> averagesByWorker = new ConcurrentHashMap<>();
+    private final Map<Integer, Delay> delaysByWorker = new ConcurrentHashMap<>();
 
     void recordDelay(int workerIndex, long delayNanos, long nowMillis) {
-        double previousNanos = getDelayNanos(workerIndex, nowMillis);
-        double averageNanos =
-                Double.isNaN(previousNanos) ? delayNanos : previousNanos + SAMPLE_WEIGHT * (delayNanos - previousNanos);
-        averagesByWorker.put(workerIndex, new Average(averageNanos, nowMillis + MAX_AGE_MILLIS));
+        delaysByWorker.put(workerIndex, new Delay(delayNanos, nowMillis + MAX_AGE_MILLIS));
     }
 
-    /** Returns NaN for a worker without a recent sample. */
+    /** Returns NaN for a worker without a recent report. */
     double getDelayNanos(int workerIndex, long nowMillis) {
-        Average average = averagesByWorker.get(workerIndex);
-        return average == null || nowMillis > average.expiryMillis() ? Double.NaN : average.delayNanos();
+        Delay delay = delaysByWorker.get(workerIndex);
+        return delay == null || nowMillis > delay.expiryMillis() ? Double.NaN : (double) delay.nanos();
     }
 }

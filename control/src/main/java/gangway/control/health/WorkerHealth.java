@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** A coordinator's view of the workers: the managers' verdict, and its own evidence, which may be newer. Thread-safe. */
@@ -49,12 +48,9 @@ public final class WorkerHealth {
         return workerIndexes;
     }
 
-    /** Records for how long a task of a query with {@code workerCount} workers was in the network or waited for a core. */
-    public void recordDelay(int workerIndex, int workerCount, long delayNanos, long nowMillis) {
-        // Workers run short tasks first, so the delays of narrow queries say little about their load.
-        if (workerCount >= StragglerDetector.MIN_SAMPLE_COUNT) {
-            delays.recordDelay(workerIndex, delayNanos, nowMillis);
-        }
+    /** Records for how long a task would now be in the network or wait for a core. */
+    public void recordDelay(int workerIndex, long delayNanos, long nowMillis) {
+        delays.recordDelay(workerIndex, delayNanos, nowMillis);
     }
 
     public void recordSuccess(List<Sample> samples, long startMillis, long nowMillis) {
@@ -92,13 +88,12 @@ public final class WorkerHealth {
      * Returns the workers that one plan avoids. It omits slow and new workers while a worker is suspected, because a slow
      * replica is better than an unreachable one.
      */
-    public Set<Integer> drawAvoidedWorkers(
-            int workerCount, IntSupplier statementCount, RandomGenerator random, long nowMillis) {
+    public Set<Integer> drawAvoidedWorkers(int workerCount, RandomGenerator random, long nowMillis) {
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (workerIndexes.isEmpty()) {
             workerIndexes.addAll(clusterHealth.slowWorkers());
             workerIndexes.addAll(slowWorkers);
-            workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, statementCount, random, nowMillis));
+            workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, random, nowMillis));
         }
         return workerIndexes;
     }

@@ -1,7 +1,6 @@
 package gangway.control.health;
 
 import static gangway.control.health.SlowStart.DURATION_MILLIS;
-import static gangway.control.health.SlowStart.MIN_STATEMENT_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.Worker;
@@ -18,24 +17,21 @@ class SlowStartTest {
     private final Random random = new Random(1);
 
     @Test
-    void raisesTheShareOfARestartedWorkerOnlyUnderLoad() {
+    void raisesTheShareOfARestartedWorkerGradually() {
         updateWorkers(0);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, 0)).isEqualTo(PLAN_COUNT);
+        assertThat(countPlansWithFirstWorker(0)).isEqualTo(PLAN_COUNT);
 
         updateWorkers(2);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT - 1, 0)).isEqualTo(PLAN_COUNT);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, 0)).isZero();
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS / 2))
-                .isBetween(200L, 300L);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS))
-                .isEqualTo(PLAN_COUNT);
+        assertThat(countPlansWithFirstWorker(0)).isZero();
+        assertThat(countPlansWithFirstWorker(DURATION_MILLIS / 2)).isBetween(200L, 300L);
+        assertThat(countPlansWithFirstWorker(DURATION_MILLIS)).isEqualTo(PLAN_COUNT);
     }
 
     @Test
     void avoidsNoWorkerIfManyHaveRestarted() {
         updateWorkers(0);
         updateWorkers(3);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, 0)).isEqualTo(PLAN_COUNT);
+        assertThat(countPlansWithFirstWorker(0)).isEqualTo(PLAN_COUNT);
     }
 
     private void updateWorkers(int restartedCount) {
@@ -52,10 +48,10 @@ class SlowStartTest {
                 0);
     }
 
-    private long countPlansWithFirstWorker(int statementCount, long nowMillis) {
+    private long countPlansWithFirstWorker(long nowMillis) {
         return IntStream.range(0, PLAN_COUNT)
                 .filter(_ -> !slowStart
-                        .drawAvoidedWorkers(WORKER_COUNT, () -> statementCount, random, nowMillis)
+                        .drawAvoidedWorkers(WORKER_COUNT, random, nowMillis)
                         .contains(0))
                 .count();
     }

@@ -8,9 +8,9 @@ class WorkerDelaysTest {
     private final WorkerDelays delays = new WorkerDelays();
 
     @Test
-    void averagesRecentSamplesOfEachWorker() {
+    void keepsTheLatestDelayOfEachWorker() {
         delays.recordDelay(1, 400, 0);
-        delays.recordDelay(1, 0, 100);
+        delays.recordDelay(1, 300, 100);
 
         assertThat(delays.getDelayNanos(1, 200)).isEqualTo(300);
         assertThat(delays.getDelayNanos(2, 200)).isNaN();

@@ -8,6 +8,7 @@ import gangway.control.health.WorkerHealth;
 import gangway.control.query.FailureCause;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
+import gangway.planner.cost.Costs;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
@@ -27,9 +28,6 @@ import java.util.function.Supplier;
 public final class WorkerDirectory {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final int CONNECTIONS_PER_TICK = 4;
-
-    /** Beyond this size, most pairs of workers never exchange rows, and their buffers would waste memory. */
-    private static final int MAX_FULL_MESH_WORKER_COUNT = 512;
 
     private final RpcEndpoint endpoint;
     private final Supplier<Catalog> catalog;
@@ -97,7 +95,7 @@ public final class WorkerDirectory {
                 .count();
         for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + CONNECTIONS_PER_TICK); index++) {
             List<Worker> peers =
-                    workers.subList(0, usesTls && workers.size() <= MAX_FULL_MESH_WORKER_COUNT ? index : 0);
+                    workers.subList(0, usesTls && workers.size() <= Costs.MAX_FULL_MESH_WORKER_COUNT ? index : 0);
             endpoint.send(getAddress(workers.get(index)), new ConnectPeers(Lists.transform(peers, this::getAddress)));
             if (WarmUpScript.IS_ENABLED) {
                 endpoint.send(getAddress(workers.get(index)), new WarmUpScript.Offer());

@@ -1,7 +1,6 @@
 package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
@@ -86,6 +85,7 @@ final class Attempt {
     /** Null between two splits. */
     private @Nullable SplitRun run;
 
+    private long runStartNanos;
     private int firstReportIndexOfRun;
     private boolean isFailureRecorded;
     private boolean isResultLarge;
@@ -147,6 +147,7 @@ final class Attempt {
                 return;
             }
             run = next;
+            runStartNanos = System.nanoTime();
             firstReportIndexOfRun = reports.size();
             tracker.startSplit(
                     Lists.transform(messages, message -> message.grant().workerIndex()), next.isLast());
@@ -197,6 +198,7 @@ final class Attempt {
                 && tracker.onReport(
                         report.workerIndex(), report.splitIndex(), report.isConfirmation(), report.failure())) {
             reports.add(report);
+            recordDelay(report);
             addSample(report);
             if (report.failure() == null && relay.hasOpenStream(report.workerIndex())) {
                 tracker.fail(new FailureCause.NodeLoss(
@@ -282,9 +284,19 @@ final class Attempt {
         }
     }
 
+    private void recordDelay(QueryReport report) {
+        if (report.failure() == null) {
+            long transitNanos = Math.max(0, System.nanoTime() - runStartNanos - report.elapsedNanos());
+            services.workers()
+                    .getHealth()
+                    .recordDelay(
+                            report.workerIndex(), transitNanos + report.backlogNanos(), NodeTimer.readClockMillis());
+        }
+    }
+
     private void addSample(QueryReport report) {
         long rowCount = 0;
-        long runningNanos = 0;
+
         for (TaskReport task : report.tasks()) {
             for (Stage stage : plan.stages()) {
                 if (stage.isSleeping() || stage.consumerStageId() == task.stageId()) {
@@ -292,14 +304,8 @@ final class Attempt {
                 }
             }
             rowCount += task.scannedRowCount() + task.outputRowCount();
-            runningNanos += task.cpuNanos() / task.driverCount();
         }
-        long nowMillis = NodeTimer.readClockMillis();
-        samples.add(new WorkerHealth.Sample(report.workerIndex(), nowMillis - startMillis, rowCount));
-        long delayNanos = Math.max(0, MILLISECONDS.toNanos(nowMillis - startMillis) - runningNanos);
-        services.workers()
-                .getHealth()
-                .recordDelay(report.workerIndex(), plan.vector().getWorkerCount(), delayNanos, nowMillis);
+        samples.add(new WorkerHealth.Sample(report.workerIndex(), NodeTimer.readClockMillis() - startMillis, rowCount));
     }
 
     private void spoolData(StreamData data) {

@@ -1,6 +1,5 @@
 package gangway.coordinator.execution;
 
-import com.google.common.collect.Multiset;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.WorkerDirectory;
@@ -16,7 +15,6 @@ import java.util.function.Function;
  * What the queries of one coordinator share.
  *
  * @param attempts the running attempts by grant index
- * @param statementsByTeam the team of each queued or running statement
  */
 record ExecutionServices(
         RpcEndpoint endpoint,
@@ -28,5 +26,4 @@ record ExecutionServices(
         SpoolSpace spoolSpace,
         NodeTimer timer,
         Function<QueryRequest, QuerySpecification> detachedAnalyzer,
-        Map<Long, Attempt> attempts,
-        Multiset<String> statementsByTeam) {}
+        Map<Long, Attempt> attempts) {}

@@ -2,7 +2,6 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Multiset;
 import gangway.control.catalog.Catalog;
 import gangway.control.health.WorkerHealth;
 import gangway.control.ticket.Demand;
@@ -31,7 +30,6 @@ final class PlanSelector {
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerHealth health;
-    private final Multiset<String> statementsByTeam;
 
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
@@ -42,7 +40,6 @@ final class PlanSelector {
         this.work = work;
         this.team = team;
         health = services.workers().getHealth();
-        statementsByTeam = services.statementsByTeam();
     }
 
     DistributedPlan createPlan(Catalog catalog) {
@@ -71,11 +68,7 @@ final class PlanSelector {
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(catalog.getMaxVectorThreads(team), work.maxThreadsPerWorker()),
-                        health.drawAvoidedWorkers(
-                                catalog.workers().size(),
-                                statementsByTeam::size,
-                                ThreadLocalRandom.current(),
-                                nowMillis),
+                        health.drawAvoidedWorkers(catalog.workers().size(), ThreadLocalRandom.current(), nowMillis),
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis)));
     }
 

@@ -2,7 +2,6 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -109,8 +108,7 @@ public final class QueryService implements AutoCloseable {
                 spoolSpace,
                 timer,
                 request -> requireNonNull(detachedAnalyzer).apply(request),
-                attempts,
-                ConcurrentHashMultiset.create());
+                attempts);
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
         endpoint.onMessage(
@@ -169,7 +167,6 @@ public final class QueryService implements AutoCloseable {
         Demand demand = execution.planDemand();
 
         mailboxesByQueryId.put(queryId, mailbox);
-        services.statementsByTeam().add(specification.request().team());
         execution.requestTicket(demand);
         execution.startTimeout();
         mailbox.cancelOnRevocation(execution);
@@ -258,9 +255,7 @@ public final class QueryService implements AutoCloseable {
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
         QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
             mailbox.releaseMemory();
-            if (mailboxesByQueryId.remove(queryId) != null) {
-                services.statementsByTeam().remove(specification.request().team());
-            }
+            mailboxesByQueryId.remove(queryId);
         });
         mailbox.execution = execution;
 
@@ -307,7 +302,6 @@ public final class QueryService implements AutoCloseable {
                 execution.onAccepted(ticketId);
                 execution.startTimeout();
                 mailbox.cancelOnRevocation(execution);
-                services.statementsByTeam().add(request.team());
             } catch (RuntimeException | Error exception) {
                 mailboxesByQueryId.remove(queryId);
                 services.controlPlane()

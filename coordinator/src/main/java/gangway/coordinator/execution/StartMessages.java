@@ -40,8 +40,14 @@ final class StartMessages {
     /** A larger sharded table is taken to hold facts, whose filters rarely repeat. */
     private static final long MAX_CACHED_TABLE_ROW_COUNT = 1 << 19;
 
-    private static final long TASK_WINDOW_BYTES = 2 << 20;
-    private static final long MIN_WINDOW_BYTES = 32 << 10;
+    private static final long TASK_WINDOW_BYTES = 8 << 20;
+
+    /** A message has a quarter of a window, and its fixed cost is that of about 20 KiB. See journal/wide-exchanges.md. */
+    private static final long MIN_WINDOW_BYTES = 256 << 10;
+
+    /** One coordinator receives the results of many queries, so their windows are smaller. */
+    private static final int RESULT_WINDOW_DIVISOR = 8;
+
     private static final long MAX_WINDOW_BYTES = 1 << 20;
     private static final int[] COORDINATOR = {StreamId.COORDINATOR};
 
@@ -171,10 +177,8 @@ final class StartMessages {
         for (StreamGroup group : producer.streamGroups()) {
             streamCount = Ints.max(streamCount, group.producers().length, group.consumers().length);
         }
-        // Forwarded rows are sent twice, so larger messages save twice as much.
-        long taskWindowBytes =
-                TASK_WINDOW_BYTES * Math.min(2, producer.streamGroups().size());
-        return Math.clamp(taskWindowBytes / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        long windowBytes = Math.clamp(TASK_WINDOW_BYTES / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        return producer.consumerStageId() == Stage.COORDINATOR ? windowBytes / RESULT_WINDOW_DIVISOR : windowBytes;
     }
 
     private TaskStreams getStreams(Stage stage, int worker) {

@@ -119,7 +119,7 @@ final class FakeCluster implements AutoCloseable {
             }
         }
         return new QueryReport(
-                start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result);
+                start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result, 0, 0);
     }
 
     private static List<ScanAssignment> listScans(TaskAssignment task, PlanNode root) {

@@ -65,6 +65,8 @@ class CompletenessCheckTest {
                 null,
                 1,
                 List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of())),
-                null));
+                null,
+                0,
+                0));
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
 import gangway.columnar.KeyHash;
 import gangway.plan.Partitioning;
+import gangway.planner.cost.Costs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,20 +22,31 @@ final class ReplicaChooser {
     private static final double MIN_DELAY_DIFFERENCE_NANOS = 10_000_000;
 
     /** The median delay from which tasks mostly wait for cores, and not for the network. */
-    private static final double BUSY_DELAY_NANOS = 20_000_000;
+    private static final double BUSY_DELAY_NANOS = 10_000_000;
 
     /** Below this work, the start, the operator state and the messages of a task are a large part of its cost. */
-    private static final double SHORT_TASK_WORK = 4_000_000;
+    private static final double SHORT_TASK_WORK = 8_000_000;
+
+    private static final double SHORT_TASK_WORK_PER_STREAM_WORK = 10;
+
+    /** On fewer workers, combining tasks has no measurable gain. */
+    private static final int MIN_COMBINED_WORKER_COUNT = 8;
 
     private final int[][] candidatesByPartition;
+    private final IntToDoubleFunction delayNanosByWorker;
     private final RandomGenerator random;
     private final int[] workerByPartition;
     private final int[] activePartitions;
     private final BitSet allCandidates = new BitSet();
     private final int rotation;
 
-    /** Creates a chooser for one use. A partition without candidates gets {@link Partitioning#NO_WORKER}. */
-    ReplicaChooser(int[][] candidatesByPartition, RandomGenerator random) {
+    /**
+     * Creates a chooser for one use. A partition without candidates gets {@link Partitioning#NO_WORKER}.
+     *
+     * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+     */
+    ReplicaChooser(int[][] candidatesByPartition, IntToDoubleFunction delayNanosByWorker, RandomGenerator random) {
+        this.delayNanosByWorker = delayNanosByWorker;
         this.candidatesByPartition = candidatesByPartition;
         this.random = random;
         workerByPartition = new int[candidatesByPartition.length];
@@ -69,21 +81,25 @@ final class ReplicaChooser {
     /**
      * Spreads the partitions evenly, except where the workers' load makes another choice faster.
      *
-     * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+     * @param isShuffled whether each task has a stream for each task of another stage
      */
-    int[] chooseByLoad(IntToDoubleFunction delayNanosByWorker, double partitionWork) {
+    int[] chooseByLoad(double partitionWork, boolean isShuffled) {
         double taskWork = partitionWork * Math.ceilDiv(activePartitions.length, allCandidates.cardinality());
         double[] knownDelays = allCandidates.stream()
                 .mapToDouble(delayNanosByWorker)
                 .filter(Double::isFinite)
                 .toArray();
         double medianNanos = knownDelays.length == 0 ? 0 : Quantiles.median().computeInPlace(knownDelays);
-        if (taskWork < SHORT_TASK_WORK && medianNanos > BUSY_DELAY_NANOS) {
-            combineShortTasks(delayNanosByWorker, medianNanos);
+        double streamWork = isShuffled ? Costs.estimateStreams(allCandidates.cardinality()) : 0;
+        double maxCombinedWork = medianNanos > BUSY_DELAY_NANOS
+                ? SHORT_TASK_WORK + SHORT_TASK_WORK_PER_STREAM_WORK * streamWork
+                : 2 * streamWork;
+        if (taskWork < maxCombinedWork && allCandidates.cardinality() >= MIN_COMBINED_WORKER_COUNT) {
+            combineShortTasks(medianNanos);
         } else {
             assignEvenly();
             for (int partition : activePartitions) {
-                moveToLessLoadedWorker(partition, delayNanosByWorker, taskWork);
+                moveToLessLoadedWorker(partition, taskWork);
             }
         }
         return workerByPartition;
@@ -104,7 +120,7 @@ final class ReplicaChooser {
      * Gives each chosen worker all unassigned partitions that it holds, because fewer tasks save more on a busy cluster than parallel ones.
      * A worker is drawn with a weight that grows steeply with its number of those partitions over its delay.
      */
-    private void combineShortTasks(IntToDoubleFunction delayNanosByWorker, double medianNanos) {
+    private void combineShortTasks(double medianNanos) {
         int[] coverCounts = new int[allCandidates.length()];
         for (int partition : activePartitions) {
             for (int worker : candidatesByPartition[partition]) {
@@ -140,7 +156,7 @@ final class ReplicaChooser {
      * Moves the partition with a probability that grows with the time saved, which must exceed {@code taskWork}. All coordinators
      * see similar and outdated delays, so moving every such partition would only overload the other worker.
      */
-    private void moveToLessLoadedWorker(int partition, IntToDoubleFunction delayNanosByWorker, double taskWork) {
+    private void moveToLessLoadedWorker(int partition, double taskWork) {
         int bestWorker = workerByPartition[partition];
         double currentNanos = delayNanosByWorker.applyAsDouble(bestWorker);
         double bestNanos = currentNanos;
@@ -168,7 +184,7 @@ final class ReplicaChooser {
             }
             for (int worker : candidatesByPartition[partition]) {
                 int score = ++coverCounts[worker] + (usedWorkers.get(worker) ? activePartitions.length : 0);
-                if (score > bestScore || (score == bestScore && computeRank(worker) > computeRank(bestWorker))) {
+                if (score > bestScore || (score == bestScore && drawDelay(worker) < drawDelay(bestWorker))) {
                     bestScore = score;
                     bestWorker = worker;
                 }
@@ -177,9 +193,12 @@ final class ReplicaChooser {
         return bestWorker;
     }
 
-    /** Returns the position of {@code worker} in a random order of all workers. */
-    private long computeRank(int worker) {
-        return KeyHash.hashLong(((long) rotation << Integer.SIZE) | worker);
+    /** Returns the worker's delay times a random factor, which is fixed for this chooser and hides small differences. */
+    private double drawDelay(int worker) {
+        double delayNanos = delayNanosByWorker.applyAsDouble(worker);
+        double fraction = Math.scalb(
+                (double) (KeyHash.hashLong(((long) rotation << Integer.SIZE) | worker) >>> 1), 1 - Long.SIZE);
+        return (1 + fraction) * (MIN_DELAY_DIFFERENCE_NANOS + (Double.isNaN(delayNanos) ? 0 : delayNanos));
     }
 
     /** Assigns {@code partition} to a worker below {@code maxLoad}, moving other partitions if that makes room. */

@@ -5,6 +5,7 @@ import gangway.plan.Partitioning;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
+import gangway.plan.catalog.DataLayout;
 import gangway.plan.node.PlanNode;
 import gangway.planner.template.StageTemplate;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,12 @@ final class StageDraft {
         return shardCount;
     }
 
+    /** Returns whether the stage sends or receives hash partitions. */
+    boolean isShuffled() {
+        return Stream.concat(Stream.of(this), producers.stream())
+                .anyMatch(stage -> stage.template.output() instanceof Partitioning.Hash);
+    }
+
     /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */
     void assignWorkers(int[] workerByPartition, BitSet taskWorkers) {
         producers.forEach(producer -> producer.consumerWorkerMap = workerByPartition);
@@ -95,6 +103,30 @@ final class StageDraft {
                 }
             }
         }
+    }
+
+    /** Returns each task's part of {@link #work}: by the rows of its shards, or evenly if the stage also receives rows. */
+    double[] divideWork(DataLayout layout) {
+        double[] rowCounts = new double[workers.length];
+        double totalRowCount = 0;
+        boolean receivesPartitions = producers.stream()
+                .anyMatch(producer -> !(producer.template.output() instanceof Partitioning.Broadcast));
+        for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
+            rowCounts[taskIndex] = 1 + (receivesPartitions ? 0 : countRows(scansByTask.get(taskIndex), layout));
+            totalRowCount += rowCounts[taskIndex];
+        }
+        double workPerRow = work / totalRowCount;
+        return Arrays.stream(rowCounts).map(rowCount -> rowCount * workPerRow).toArray();
+    }
+
+    private static double countRows(List<ScanAssignment> scans, DataLayout layout) {
+        double rowCount = 0;
+        for (ScanAssignment scan : scans) {
+            for (int shard : scan.shards()) {
+                rowCount += (double) layout.getShardRowCount(scan.tableId(), shard);
+            }
+        }
+        return rowCount;
     }
 
     private int[][] divideShards(ShardAccess access, int[] workerByPartition) {

@@ -48,11 +48,15 @@ final class ThreadAllocator {
         }
         List<Task> preferredTasks = new ArrayList<>();
         for (StageDraft stage : stages) {
+            double[] workByTask = stage.divideWork(layout);
             for (int taskIndex = 0; taskIndex < stage.workers.length; taskIndex++) {
                 preferredTasks.add(new Task(
                         stage.id,
                         stage.workers[taskIndex],
-                        choosePreferredThreads(stage, taskIndex),
+                        stage.isSerial
+                                ? 1
+                                : Costs.chooseThreadCount(
+                                        workByTask[taskIndex], layout.getCoreCount(stage.workers[taskIndex])),
                         stage.scansByTask.get(taskIndex)));
             }
         }
@@ -91,13 +95,5 @@ final class ThreadAllocator {
                 ? 1
                 : stages.get(stage.consumerId).workers.length;
         return stage.template.rowCount() * stage.template.rowBytes() / receiverCount <= MAX_BUFFERED_BYTES;
-    }
-
-    private int choosePreferredThreads(StageDraft stage, int taskIndex) {
-        if (stage.isSerial) {
-            return 1;
-        }
-        return Costs.chooseThreadCount(
-                stage.work / stage.workers.length, layout.getCoreCount(stage.workers[taskIndex]));
     }
 }

@@ -62,7 +62,7 @@ final class WorkerAssigner {
             if (stage.materializedSource != null) {
                 assignReader(stage, stage.materializedSource);
             } else if (!isBoundToShards(stage)) {
-                int[] workers = chooseWorkers(eligibleWorkers, chooseTaskCount(stage));
+                int[] workers = chooseFreeWorkers(stage, eligibleWorkers);
                 stage.assignWorkers(workers, toBitSet(workers));
             } else if (!assignShards(stage, eligibleWorkers)) {
                 return false;
@@ -125,13 +125,13 @@ final class WorkerAssigner {
                 return false;
             }
         }
-        ReplicaChooser chooser = new ReplicaChooser(candidatesByPartition, random);
+        ReplicaChooser chooser = new ReplicaChooser(candidatesByPartition, delayNanosByWorker, random);
         boolean isSmall =
                 (stage.work < SMALL_STAGE_WORK && !stage.isSleeping) || partitions.equals(unconstrainedPartitions);
         double partitionWork = stage.isSleeping ? Double.POSITIVE_INFINITY : stage.work / partitions.cardinality();
         int[] workerByPartition = isSmall
                 ? chooser.chooseFewestWorkers(usedWorkers)
-                : chooser.chooseByLoad(delayNanosByWorker, partitionWork);
+                : chooser.chooseByLoad(partitionWork, stage.isShuffled());
         if (isSmall && stage.root instanceof TableWrite write && stage.producers.getFirst().isSerial) {
             combineWriters(write.table(), workerByPartition);
         }
@@ -192,6 +192,18 @@ final class WorkerAssigner {
         return replicas;
     }
 
+    /** A single task runs beside a single producer, so that the two stages can be fused. */
+    private int[] chooseFreeWorkers(StageDraft stage, BitSet eligibleWorkers) {
+        int taskCount = chooseTaskCount(stage);
+        if (taskCount == 1 && stage.producers.size() == 1) {
+            int[] producers = stage.producers.getFirst().workers;
+            if (producers.length == 1 && eligibleWorkers.get(producers[0])) {
+                return producers;
+            }
+        }
+        return chooseWorkers(eligibleWorkers, taskCount);
+    }
+
     private static int chooseTaskCount(StageDraft stage) {
         if (!stage.template.hasFreeWidth()) {
             return 1;
@@ -210,10 +222,17 @@ final class WorkerAssigner {
             preferredWorkers.and(usedWorkers);
         }
         int[] candidates = removeAvoidedWorkers(preferredWorkers.stream().toArray());
-        int firstWorker = candidates[random.nextInt(candidates.length)];
+        int firstWorker = chooseLessLoaded(
+                candidates[random.nextInt(candidates.length)], candidates[random.nextInt(candidates.length)]);
         return maxCount == 1
                 ? new int[] {firstWorker}
                 : Arrays.copyOf(grid.sortByColumn(candidates, firstWorker), Math.min(maxCount, candidates.length));
+    }
+
+    private int chooseLessLoaded(int worker, int otherWorker) {
+        return delayNanosByWorker.applyAsDouble(otherWorker) < delayNanosByWorker.applyAsDouble(worker)
+                ? otherWorker
+                : worker;
     }
 
     private int[] removeAvoidedWorkers(int[] workers) {

@@ -46,9 +46,14 @@ public final class LinkMonitor {
 
             @Override
             public Future<?> sendProbe(int workerIndex) {
-                return endpoint.request(getAddress(workerIndex), new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT);
+                return LinkMonitor.this.sendProbe(getAddress(workerIndex), LinkTracker.MAX_TIMEOUT);
             }
         });
+    }
+
+    /** Completes when the node has received all earlier messages. */
+    public CompletableFuture<?> sendProbe(NodeAddress address, Duration timeout) {
+        return endpoint.request(address, new Probe(), Probe.class, timeout);
     }
 
     /** See {@link LinkTracker#watchLink}. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param failure null if all of the worker's tasks succeeded
  * @param peakThreadCount the most permits that were in use at one time
  * @param resultTail the last message of the worker's result stream, if it has one
+ * @param elapsedNanos the time since the worker received the start message
+ * @param backlogNanos for how long a new task would now wait for a core
  */
 public record QueryReport(
         long grantIndex,
@@ -22,5 +24,7 @@ public record QueryReport(
         @Nullable FailureCause failure,
         int peakThreadCount,
         List<TaskReport> tasks,
-        @Nullable StreamData resultTail)
+        @Nullable StreamData resultTail,
+        long elapsedNanos,
+        long backlogNanos)
         implements BulkMessage {}

@@ -177,7 +177,8 @@ public final class QueryRegistry {
         if (!isKnown.get()) {
             endpoint.send(
                     coordinator,
-                    new QueryReport(cancel.grantIndex(), cancel.workerIndex(), 0, true, CANCELED, 0, List.of(), null));
+                    new QueryReport(
+                            cancel.grantIndex(), cancel.workerIndex(), 0, true, CANCELED, 0, List.of(), null, 0, 0));
         }
     }
 

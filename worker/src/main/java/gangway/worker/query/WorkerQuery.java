@@ -58,6 +58,9 @@ import org.slf4j.LoggerFactory;
 final class WorkerQuery implements QueryContext, StreamLink {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerQuery.class);
 
+    /** For how long an unreachable peer may hold a part of the send window. */
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMillis(200);
+
     private final StartQuery start;
     private final WorkerGrant grant;
     private final NodeAddress coordinator;
@@ -76,6 +79,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
     private final SilenceDetector silenceDetector;
+    private final long startNanos = System.nanoTime();
     private final List<DriverThread> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
@@ -110,7 +114,13 @@ final class WorkerQuery implements QueryContext, StreamLink {
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
         space = services.spoolSpace().openAccounts(owner);
         exchanges = new QueryExchanges(
-                grant.grantIndex(), start.splitIndex(), grant.workerIndex(), start.tasks(), space, this);
+                grant.grantIndex(),
+                start.splitIndex(),
+                grant.workerIndex(),
+                start.tasks(),
+                space,
+                this,
+                services.sendWindow());
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -235,7 +245,9 @@ final class WorkerQuery implements QueryContext, StreamLink {
                     failure,
                     permits.getPeakCount(),
                     taskReports,
-                    resultTail);
+                    resultTail,
+                    System.nanoTime() - startNanos,
+                    services.scheduler().estimateBacklogNanos());
         }
         endpoint.send(coordinator, report);
     }
@@ -407,7 +419,12 @@ final class WorkerQuery implements QueryContext, StreamLink {
         if (nodeIndex == grant.workerIndex()) {
             onStreamMessage(message);
         } else if (nodeIndex != StreamId.COORDINATOR) {
-            endpoint.send(start.peerAddresses().getOrDefault(nodeIndex, coordinator), message);
+            NodeAddress address = start.peerAddresses().getOrDefault(nodeIndex, coordinator);
+            endpoint.send(address, message);
+            if (message instanceof StreamData data) {
+                services.sendWindow()
+                        .recordMessage(data.countBytes(), () -> links.sendProbe(address, ACKNOWLEDGEMENT_TIMEOUT));
+            }
         } else if (message instanceof StreamData data && data.endMarker() != null) {
             resultTail = data;
         } else {

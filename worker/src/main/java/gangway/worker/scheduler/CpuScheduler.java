@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * pins the caller of {@link #submitThread}, and nothing else that a virtual thread calls takes the lock.
  */
 public final class CpuScheduler {
+    /** A typical task. Even a rough value works, because a slow worker collects more threads. */
+    private static final long BACKLOG_NANOS_PER_THREAD = 3_000_000;
+
     private final int coreCount;
     private final Map<String, TeamRunQueue<ScheduledThread>> teamsByName = new ConcurrentHashMap<>();
     private final Queue<CpuAccount> closedAccounts = new ConcurrentLinkedQueue<>();
@@ -35,6 +39,8 @@ public final class CpuScheduler {
 
     /** The threads that have been woken to take a contended lock. Until they run, its other waiters stay asleep. */
     private final Queue<ScheduledThread> lockSuccessors = new ArrayDeque<>();
+
+    private final AtomicInteger queuedThreadCount = new AtomicInteger();
 
     private CpuScheduler(int coreCount) {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
@@ -48,6 +54,11 @@ public final class CpuScheduler {
         scheduler.foreground.startCarriers(scheduler, coreCount + 2, /* isBackground= */ false);
         scheduler.background.startCarriers(scheduler, coreCount, /* isBackground= */ true);
         return scheduler;
+    }
+
+    /** Returns about how long the threads that wait for a core will run. */
+    public long estimateBacklogNanos() {
+        return BACKLOG_NANOS_PER_THREAD * queuedThreadCount.get() / coreCount;
     }
 
     public int getCoreCount() {
@@ -122,6 +133,7 @@ public final class CpuScheduler {
     }
 
     private void enqueueThread(ScheduledThread thread, long nowNanos) {
+        queuedThreadCount.incrementAndGet();
         if (thread.isAtSchedulingPoint()) {
             runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
         } else {
@@ -149,6 +161,7 @@ public final class CpuScheduler {
 
     private Carrier assignCarrier(ScheduledThread thread, CarrierPool pool) {
         Carrier carrier = pool.takeCarrier();
+        queuedThreadCount.decrementAndGet();
         thread.holdsCore = true;
         thread.account.team.runningCount++;
         carrier.assignThread(thread);
