@@ -3,6 +3,7 @@ package gangway.engine;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.expression.Expression;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.util.List;
@@ -14,6 +15,29 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SortTest {
+    /** The rows exceed the largest buffer, so sorted runs are kept in memory. */
+    @Test
+    void mergesRunsInMemory() {
+        int rowCount = 70_000;
+        String payload = "x".repeat(4000);
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode keys = host.addTable(
+                List.of(DataType.BIGINT), TestRows.createRows(rowCount, index -> List.of(index * 7919 % rowCount)));
+        Expression key = new Expression.ColumnReference(0, DataType.BIGINT);
+        PlanNode wide = new PlanNode.Project(
+                keys,
+                List.of(
+                        key,
+                        FunctionRegistry.resolveFunction(
+                                "concat", List.of(key, new Expression.Constant(payload, DataType.TEXT)))));
+
+        List<List<Object>> actual = host.runPlan(
+                new PlanNode.Project(new PlanNode.Sort(wide, List.of(new SortKey(0, false, false))), List.of(key)));
+
+        TestRows.assertSameRows(actual, TestRows.createRows(rowCount, List::of));
+        host.assertSpilledOnlyWithoutMemory();
+    }
+
     static IntStream generateSeeds() {
         return IntStream.range(0, 80);
     }

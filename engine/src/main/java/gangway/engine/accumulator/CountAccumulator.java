@@ -2,9 +2,8 @@ package gangway.engine.accumulator;
 
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Selections;
 
-/** Counts the rows, or with an argument its non-null values. */
+/** Counts rows. Its caller removes those with a NULL argument. */
 final class CountAccumulator implements MergeableAccumulator {
     private final LongStates states = new LongStates(0);
 
@@ -16,17 +15,12 @@ final class CountAccumulator implements MergeableAccumulator {
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         long[] counts = states.getValues();
-        boolean[] nulls = arguments.length == 0 ? null : arguments[0].nulls();
         if (states.getGroupCount() == 1) {
-            counts[0] += rowCount - (nulls == null ? 0 : countNulls(nulls, rowCount));
-        } else if (nulls == null) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                counts[groups[rowIndex]]++;
-            }
-        } else {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                counts[groups[rowIndex]] -= Selections.getValueMask(nulls[rowIndex]);
-            }
+            counts[0] += rowCount;
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            counts[groups[rowIndex]]++;
         }
     }
 
@@ -48,13 +42,5 @@ final class CountAccumulator implements MergeableAccumulator {
     @Override
     public long getRetainedBytes() {
         return states.getRetainedBytes();
-    }
-
-    private static int countNulls(boolean[] nulls, int rowCount) {
-        int nullCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            nullCount += nulls[rowIndex] ? 1 : 0;
-        }
-        return nullCount;
     }
 }

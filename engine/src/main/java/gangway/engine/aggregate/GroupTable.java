@@ -185,7 +185,11 @@ final class GroupTable {
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
     boolean tryReserveMemory() {
-        return memory.tryResize(2 * (getGroupBytes() + getValueBytes()));
+        long byteCount = 2 * getGroupBytes();
+        for (CollectedValues values : valueSets) {
+            byteCount += values.getRetainedBytes() + values.getSpareBytes();
+        }
+        return memory.tryResize(byteCount);
     }
 
     /** Moves the collected values to sorters, which can spill, and returns true if they held most of the memory. */

@@ -126,6 +126,10 @@ public final class CollectedValues {
         return values.getRetainedBytes() + skippedEntries.getRetainedBytes();
     }
 
+    public long getSpareBytes() {
+        return values.getSpareBytes() + skippedEntries.getRetainedBytes();
+    }
+
     /** Removes the entries, and passes them to {@code consumer}. */
     public void moveEntries(Driver driver, GroupedRowConsumer consumer) {
         boolean ignoresCounts = definition.isCounted() && calls.getFirst().isDistinct();

@@ -80,6 +80,11 @@ final class DistinctValues implements GroupedValues {
         return entries.getRetainedBytes();
     }
 
+    @Override
+    public long getSpareBytes() {
+        return entries.getSpareBytes();
+    }
+
     private void moveEntries(GroupedValues target) {
         entries.readRows(target);
         entries = target;

@@ -21,4 +21,9 @@ sealed interface GroupedValues extends GroupedRowConsumer
     }
 
     long getRetainedBytes();
+
+    /** Returns the additional memory that growing or rebuilding the set may take. */
+    default long getSpareBytes() {
+        return getRetainedBytes();
+    }
 }

@@ -145,6 +145,12 @@ final class PartitionedTexts implements GroupedValues {
                 + longTexts.getRetainedBytes();
     }
 
+    /** Chunks are never resized, and only one log at a time is copied. */
+    @Override
+    public long getSpareBytes() {
+        return getRetainedBytes() - chunkBytes + 8 * chunkBytes / LOG_COUNT;
+    }
+
     /**
      * Gives the rows from {@code start} their {@link #textOffsets}, and replaces each hash by the lower half of the header.
      * Returns the first row that does not fit, or {@code end}.

@@ -1,5 +1,6 @@
 package gangway.engine.window;
 
+import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
@@ -8,8 +9,10 @@ import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregateEvaluator implements WindowEvaluator {
     private static final int MAX_DIRECT_ROW_COUNT = 32;
+    private static final int MAX_OVERLAPPING_FRAME_COUNT = 6;
 
     private final RowCursor cursor;
     private final FrameRanges frame;
@@ -30,8 +34,11 @@ final class AggregateEvaluator implements WindowEvaluator {
     private final Supplier<SegmentTree> treeFactory;
     private final RangeFeeder rowFeeder;
     private final Gatherer gatherer;
+    private final BatchGatherer stateGatherer;
     private @Nullable SegmentTree tree;
     private int[] groups = {};
+    private int[] firstGroups = {};
+    private int[] commonStarts = {};
     private int[] groupStarts = {};
     private int[] groupEnds = {};
 
@@ -51,6 +58,7 @@ final class AggregateEvaluator implements WindowEvaluator {
             driver.checkpoint();
         });
         gatherer = new Gatherer(call.resultType());
+        stateGatherer = new BatchGatherer(call.getStateTypes());
     }
 
     @Override
@@ -66,7 +74,9 @@ final class AggregateEvaluator implements WindowEvaluator {
         }
         accumulator.clear();
         accumulator.growGroups(groupCount);
-        if (sliding == null) {
+        if (tree != null && !frame.hasExclusion()) {
+            addOverlappingFrames(tree, groupCount);
+        } else if (sliding == null) {
             addFrames();
         } else {
             ((MergeableAccumulator) accumulator)
@@ -104,6 +114,36 @@ final class AggregateEvaluator implements WindowEvaluator {
             groupEnds[group] = Math.max(start, end);
         }
         return group + 1;
+    }
+
+    /** Reads the rows that a few consecutive frames have in common only once from the tree. */
+    private void addOverlappingFrames(SegmentTree states, int groupCount) {
+        firstGroups = Buffers.ensureCapacity(firstGroups, groupCount);
+        commonStarts = Buffers.ensureCapacity(commonStarts, groupCount);
+        for (int first = 0, end; first < groupCount; first = end) {
+            end = first + 1;
+            while (end < Math.min(groupCount, first + MAX_OVERLAPPING_FRAME_COUNT)
+                    && groupStarts[end] < groupEnds[first]) {
+                end++;
+            }
+            Arrays.fill(firstGroups, first, end, first);
+            commonStarts[first] = groupStarts[end - 1];
+            states.addRange(first, 1, commonStarts[first], groupEnds[first]);
+        }
+        states.flushRanges();
+        MergeableAccumulator mergeable = (MergeableAccumulator) accumulator;
+        Batch commonStates = stateGatherer.gatherRows(mergeable.getStates(0, groupCount), firstGroups, groupCount);
+        accumulator.clear();
+        accumulator.growGroups(groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            states.addRange(group, 0, groupStarts[group], commonStarts[firstGroups[group]]);
+        }
+        states.flushRanges();
+        mergeable.addStates(Selections.getIdentity(), commonStates.columns(), groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            states.addRange(group, 2, groupEnds[firstGroups[group]], groupEnds[group]);
+        }
+        states.flushRanges();
     }
 
     private void addFrames() {

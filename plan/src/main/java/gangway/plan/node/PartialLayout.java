@@ -21,7 +21,7 @@ public record PartialLayout(
         List<DataType> types, List<List<Integer>> stateColumns, List<ValueSet> valueSets, int tagColumn) {
     public static final int NO_TAG = -1;
 
-    private static final int MAX_UNTAGGED_CALL_COUNT = 5;
+    private static final int MAX_UNTAGGED_CALL_COUNT = 8;
 
     /**
      * The values that the calls with equal arguments and filters share.

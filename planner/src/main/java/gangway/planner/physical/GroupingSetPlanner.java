@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * the input rows.
  */
 final class GroupingSetPlanner {
+    /** With this many values for each group and task, exchanging the states again costs less than copying the values. */
+    private static final double MIN_VALUES_PER_GROUP = 4;
+
     private GroupingSetPlanner() {}
 
     /**
@@ -66,7 +69,9 @@ final class GroupingSetPlanner {
             isDisjoint = DistinctAggregatePlanner.areValuesDisjoint(rows, List.of(), finest);
             double finestGroupCount = rows.context().estimateGroups(finest.keys(), rows.rowCount());
             if (!isDisjoint
-                    && DistinctAggregatePlanner.hasFewGroups(finestGroupCount)
+                    && (DistinctAggregatePlanner.hasFewGroups(finestGroupCount)
+                            || finestGroupCount * rows.locality().taskCount() * MIN_VALUES_PER_GROUP
+                                    < states.rowCount())
                     && !AggregatePlanner.fitsOneTask(states, finest, finestGroupCount)) {
                 states = states.repartitionRows(finest.getValueColumns(states));
                 isDisjoint = true;

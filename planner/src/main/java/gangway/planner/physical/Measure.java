@@ -57,7 +57,11 @@ record Measure(
                 .contains(call.function());
         return new Measure(
                 call.function(),
-                call.arguments(),
+                call.isDistinct()
+                                && call.function() == AggregateFunction.COUNT
+                                && call.orderBy().isEmpty()
+                        ? unpackRow(call.arguments().getFirst())
+                        : call.arguments(),
                 call.isDistinct() && !ignoresDuplicates,
                 call.filter(),
                 call.orderBy().stream()
@@ -150,6 +154,21 @@ record Measure(
 
     Measure withoutDistinct() {
         return new Measure(function, arguments, false, filter, orderBy, type);
+    }
+
+    /** A counted row is an array of its fields as text. Returns TRUE, which is never NULL, and the fields; or else {@code value}. */
+    private static List<Expression> unpackRow(Expression value) {
+        if (!(value instanceof Expression.Call array
+                && array.getName().equals("array")
+                && array.type().equals(DataType.ofArray(DataType.TEXT)))) {
+            return List.of(value);
+        }
+        Stream<Expression> fields = array.arguments().stream()
+                .map(field -> field instanceof Expression.Cast cast
+                                && cast.operand().type().getRepresentation() == TypeKind.Representation.LONG
+                        ? cast.operand()
+                        : field);
+        return Stream.concat(Stream.of(Constant.TRUE), fields).distinct().toList();
     }
 
     /** Returns the argument that only relabels {@code key} as text, so that {@code DISTINCT} can remove rows before the sort. */
