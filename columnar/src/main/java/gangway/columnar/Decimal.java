@@ -218,6 +218,13 @@ public final class Decimal {
         return exponent + (isAtLeast(magnitudeHigh, magnitudeLow, POWER_HIGHS[exponent], POWER_LOWS[exponent]) ? 1 : 0);
     }
 
+    /** Returns a non-negative unscaled value without its last {@code digitCount} digits. At most nine may remain. */
+    public int dropDigits(int digitCount) {
+        long nearest = (long) (estimateUnscaled() / POWER_ESTIMATES[digitCount] + 0.5);
+        long productHigh = multiplyHigh(0, nearest, POWER_HIGHS[digitCount], POWER_LOWS[digitCount]);
+        return (int) (nearest + ((high - productHigh - getBorrow(low, nearest * POWER_LOWS[digitCount])) >> 63));
+    }
+
     private boolean extendScale(int newScale) {
         int exponent = newScale - scale;
         scale = newScale;

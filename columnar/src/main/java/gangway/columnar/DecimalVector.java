@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * of {@link Decimal}, and has the scale of its type if that is fixed. The scale of a NULL row is within the limits too.
  */
 public record DecimalVector(long[] highs, long[] lows, byte[] scales, boolean @Nullable [] nulls) implements Vector {
-    /** The result of {@link #findUniformScale} if there is none. */
-    public static final int NOT_UNIFORM = -1;
-
     public static final DecimalVector EMPTY = allocate(0);
 
     /** Returns this vector if it has room for {@code rowCount} rows, and otherwise a new one without its values. */
@@ -39,20 +36,6 @@ public record DecimalVector(long[] highs, long[] lows, byte[] scales, boolean @N
             }
         }
         return true;
-    }
-
-    /** Returns the scale of the non-null rows if they all have one and {@link #fitsInLongs}, or else {@link #NOT_UNIFORM}. */
-    public int findUniformScale(int rowCount) {
-        int scale = NOT_UNIFORM;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (scales[rowIndex] != scale && !isNull(rowIndex)) {
-                if (scale != NOT_UNIFORM) {
-                    return NOT_UNIFORM;
-                }
-                scale = scales[rowIndex];
-            }
-        }
-        return fitsInLongs(rowCount) ? Math.max(scale, 0) : NOT_UNIFORM;
     }
 
     /** Views unscaled longs as a {@link DecimalVector}, in reused buffers. Not thread-safe. */

@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteStreams;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -91,6 +92,37 @@ public final class ValueCodec {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Appends the value at {@code offset} of {@code bytes} to {@code target}. It boxes no numeric of up to 120 bits. */
+    public static void appendValue(byte[] bytes, int offset, VectorBuilder target) {
+        int start = offset + 1 + Integer.BYTES;
+        int firstField = readInt(bytes, offset + 1);
+        if (bytes[offset] == INTERVAL) {
+            target.appendValue(new Interval(
+                    firstField,
+                    readInt(bytes, start),
+                    ByteWords.readBigEndian(bytes, start + Integer.BYTES, Long.BYTES)));
+        } else if (bytes[offset] != DECIMAL || !tryAppendDecimal(bytes, start, firstField, target)) {
+            target.appendValue(readValue(ByteStreams.newDataInput(bytes, offset)));
+        }
+    }
+
+    private static boolean tryAppendDecimal(byte[] bytes, int start, int length, VectorBuilder target) {
+        int scale = readInt(bytes, start + length);
+        DataType type = target.getType();
+        if (length >= 2 * Long.BYTES || scale < 0 || (type.hasFixedScale() && scale != type.scale())) {
+            return false;
+        }
+        int highLength = Math.max(length - Long.BYTES, 0);
+        long low = ByteWords.readBigEndian(bytes, start + highLength, length - highLength);
+        target.appendDecimal(
+                highLength == 0 ? low >> 63 : ByteWords.readBigEndian(bytes, start, highLength), low, scale);
+        return true;
+    }
+
+    private static int readInt(byte[] bytes, int offset) {
+        return (int) ByteWords.readBigEndian(bytes, offset, Integer.BYTES);
     }
 
     /** Writes {@code bytes} after their length. */

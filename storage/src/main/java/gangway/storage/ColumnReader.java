@@ -2,7 +2,6 @@ package gangway.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
@@ -170,10 +169,13 @@ final class ColumnReader {
 
     private Vector deserializeValues(TextVector serialized, int rowCount) {
         builder.clear();
-        // The values of non-null rows are contiguous.
-        var input = ByteStreams.newDataInput(serialized.bytes());
+        builder.reserveRows(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            builder.appendValue(serialized.isNull(rowIndex) ? null : ValueCodec.readValue(input));
+            if (serialized.isNull(rowIndex)) {
+                builder.appendNull();
+            } else {
+                ValueCodec.appendValue(serialized.bytes(), serialized.offsets()[rowIndex], builder);
+            }
         }
         return builder.build();
     }

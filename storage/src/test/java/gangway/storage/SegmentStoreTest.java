@@ -83,7 +83,16 @@ class SegmentStoreTest {
                     (random, _) -> new BigDecimal(new BigInteger(random.nextInt(66), random), 4)),
             new Distribution(
                     DataType.NUMERIC, (random, _) -> BigDecimal.valueOf(random.nextInt(500), random.nextInt(3))),
-            new Distribution(DataType.INTERVAL, (random, _) -> new Interval(random.nextInt(3), random.nextInt(70), 0)),
+            new Distribution(
+                    DataType.NUMERIC,
+                    (random, _) -> new BigDecimal(
+                            new BigInteger(random.nextInt(130), random)
+                                    .multiply(BigInteger.valueOf(random.nextInt(-1, 2))),
+                            random.nextInt(66))),
+            new Distribution(
+                    DataType.INTERVAL,
+                    (random, _) ->
+                            new Interval(random.nextInt(3), random.nextInt(-9, 70), random.nextLong(-1, 2) << 40)),
             new Distribution(DataType.TEXT, (random, _) -> pickValue(random, "", "rail", "road", "\uFFFD", "🚚")),
             new Distribution(DataType.TEXT, (_, row) -> "depot " + row / 10),
             new Distribution(DataType.TEXT, (_, row) -> "WF%08d".formatted(row)),

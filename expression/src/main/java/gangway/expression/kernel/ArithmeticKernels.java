@@ -127,7 +127,13 @@ public final class ArithmeticKernels {
             return true;
         };
         return createLongSignKernel(
-                isAbsolute, kind, kind == TypeKind.NUMERIC ? new DecimalKernel(call, function, boxed) : boxed);
+                isAbsolute,
+                kind,
+                kind == TypeKind.NUMERIC
+                        ? new DecimalKernel(call, function, boxed)
+                                .setBatchFunction((values, _, rowCount, results) ->
+                                        DecimalLoops.changeSigns(values, isAbsolute, rowCount, results))
+                        : boxed);
     }
 
     private static Kernel createFloatSignKernel(boolean isAbsolute) {

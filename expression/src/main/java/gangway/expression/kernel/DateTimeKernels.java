@@ -83,6 +83,33 @@ public final class DateTimeKernels {
                 new Vector[] {conversion.apply(arguments, rowCount, nulls), arguments[1]}, rowCount, nulls);
     }
 
+    /** Creates a kernel that adds or subtracts two intervals. */
+    public static Kernel createIntervalSum(ArithmeticOperator operator, Kernel fallback) {
+        KernelBuffers monthBuffers = new KernelBuffers();
+        KernelBuffers buffers = new KernelBuffers();
+        int sign = operator == ArithmeticOperator.ADD ? 1 : -1;
+        return (arguments, rowCount, nulls) -> {
+            IntervalVector left = (IntervalVector) arguments[0];
+            IntervalVector right = (IntervalVector) arguments[1];
+            IntervalVector sums = new IntervalVector(
+                    monthBuffers.getInts(rowCount), buffers.getInts(rowCount), buffers.getLongs(rowCount), nulls);
+            boolean isExact = addFields(left.months(), sign, right.months(), rowCount, sums.months())
+                    && addFields(left.days(), sign, right.days(), rowCount, sums.days())
+                    && addOrSubtract(operator, left.micros(), right.micros(), sums.micros(), rowCount);
+            return isExact ? sums : fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    /** Returns false if a field has a magnitude from 2^30, at which a sum might overflow. */
+    private static boolean addFields(int[] left, int sign, int[] right, int rowCount, int[] sums) {
+        int signBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sums[rowIndex] = left[rowIndex] + sign * right[rowIndex];
+            signBits |= (left[rowIndex] + (1 << 30)) | (right[rowIndex] + (1 << 30));
+        }
+        return signBits >= 0;
+    }
+
     /** Creates a kernel that multiplies intervals by whole numbers, for which no field carries into the next. */
     public static Kernel createIntervalProduct(Kernel fallback) {
         return new Kernel() {

@@ -5,9 +5,10 @@ import static gangway.expression.kernel.DecimalKernel.DEFERRED;
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.expression.kernel.DecimalKernel.Coverage;
+import gangway.expression.value.Numerics;
 
 /**
- * Divides a batch of 64-bit numerics as {@link Decimal} does, with one correction and a remainder that fits in a long. Each
+ * Divides a batch of numerics by 64-bit ones as {@link Decimal} does, with one correction and a remainder that fits in a long. Each
  * step is a short loop of its own, which the JIT compiler vectorizes.
  */
 final class DecimalDivider implements DecimalKernel.BatchFunction {
@@ -34,15 +35,25 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         long[] lows = results.lows();
         long dividendBits = removeSigns(first.lows(), rowCount, dividends);
         long divisorBits = removeSigns(second.lows(), rowCount, divisors);
-        if ((dividendBits | divisorBits) < 0 || !first.fitsInLongs(rowCount) || !second.fitsInLongs(rowCount)) {
+        if (divisorBits < 0 || !second.fitsInLongs(rowCount)) {
             return Coverage.NONE;
         }
-        QuotientScales.computeRanks(dividends, dividendBits, first.scales(), rowCount, highs);
+        boolean hasWideDividends = dividendBits < 0 || !first.fitsInLongs(rowCount);
+        if (hasWideDividends) {
+            prepareWideDividends(first, rowCount, dividends, highs);
+        } else {
+            QuotientScales.computeRanks(dividends, dividendBits, first.scales(), rowCount, highs);
+        }
         QuotientScales.computeRanks(divisors, divisorBits, second.scales(), rowCount, lows);
         double[] estimates = dividendBuffers.getDoubles(rowCount);
         boolean areScalesInRange =
                 QuotientScales.chooseScales(first.scales(), second.scales(), rowCount, results, estimates);
-        scaleDividends(highs, rowCount, dividends, estimates);
+        if (hasWideDividends) {
+            multiplyByMagnitudes(first, rowCount, estimates);
+        } else {
+            EstimateLoops.multiplyByLongs(dividends, rowCount, estimates);
+        }
+        scaleDividends(highs, rowCount, dividends);
         long leadingBits = estimateQuotients(estimates, divisors, rowCount, highs);
         Coverage coverage = Coverage.ALL;
         if (!areScalesInRange || !isWithinLimits(leadingBits, divisorBits)) {
@@ -52,12 +63,28 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         computeRemainders(dividends, divisors, highs, rowCount);
         estimateCorrections(dividends, divisors, rowCount, lows);
         addCorrections(dividends, divisors, rowCount, highs, lows);
-        restoreSigns(first.lows(), second.lows(), rowCount, highs, lows);
+        restoreSigns(first.highs(), second.lows(), rowCount, highs, lows);
         return coverage;
     }
 
-    private static void scaleDividends(long[] powers, int rowCount, long[] dividends, double[] estimates) {
-        EstimateLoops.multiplyByLongs(dividends, rowCount, estimates);
+    /** Writes each row's rank, and the low word of its magnitude, which is all that its remainder needs. */
+    private static void prepareWideDividends(DecimalVector values, int rowCount, long[] magnitudes, long[] ranks) {
+        Decimal value = new Decimal();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            value.loadRow(values, rowIndex);
+            ranks[rowIndex] = values.isNull(rowIndex) ? 0 : Numerics.getLeadingRank(value);
+            long sign = value.getHigh() >> 63;
+            magnitudes[rowIndex] = (value.getLow() ^ sign) - sign;
+        }
+    }
+
+    private static void multiplyByMagnitudes(DecimalVector values, int rowCount, double[] estimates) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            estimates[rowIndex] *= Math.abs(Decimal.estimateValue(values.highs()[rowIndex], values.lows()[rowIndex]));
+        }
+    }
+
+    private static void scaleDividends(long[] powers, int rowCount, long[] dividends) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             dividends[rowIndex] *= powers[rowIndex];
         }
@@ -135,7 +162,7 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long sign = (dividends[rowIndex] ^ divisors[rowIndex]) >> 63;
             long low = lows[rowIndex];
-            highs[rowIndex] = (highs[rowIndex] ^ sign) + ((sign & ~(low | -low)) >>> 63);
+            highs[rowIndex] = DecimalLoops.negateHighIf(sign, highs[rowIndex], low);
             lows[rowIndex] = (low ^ sign) - sign;
         }
     }

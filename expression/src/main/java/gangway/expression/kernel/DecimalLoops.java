@@ -35,6 +35,24 @@ final class DecimalLoops {
         return addScales(first.scales(), second.scales(), rowCount, results.scales()) ? Coverage.ALL : Coverage.NONE;
     }
 
+    /** Negates all rows, or only the negative ones. */
+    static Coverage changeSigns(DecimalVector values, boolean isAbsolute, int rowCount, DecimalVector results) {
+        long forcedSign = isAbsolute ? 0 : -1;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long sign = (values.highs()[rowIndex] >> 63) | forcedSign;
+            long low = values.lows()[rowIndex];
+            results.highs()[rowIndex] = negateHighIf(sign, values.highs()[rowIndex], low);
+            results.lows()[rowIndex] = (low ^ sign) - sign;
+        }
+        System.arraycopy(values.scales(), 0, results.scales(), 0, rowCount);
+        return Coverage.ALL;
+    }
+
+    /** Returns the high word of a value, or of its negation if {@code sign} is -1 instead of 0. */
+    static long negateHighIf(long sign, long high, long low) {
+        return (high ^ sign) + ((sign & ~(low | -low)) >>> 63);
+    }
+
     /** Rounds in floating point the rows that are not near a tie, and whose result is at most {@code maxResult}. */
     static Coverage roundRows(DecimalVector values, int scale, long maxResult, int rowCount, DecimalVector results) {
         double factor = Decimal.estimatePower(scale);

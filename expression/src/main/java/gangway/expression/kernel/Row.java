@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Interval;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.SqlException;
@@ -207,7 +208,7 @@ public final class Row {
     }
 
     public Interval getInterval(int index) {
-        return (Interval) requireNonNull(getValue(index));
+        return ((IntervalVector) vectors[index]).getInterval(rowIndex);
     }
 
     @SuppressWarnings("unchecked") // Values defines an array as a list of boxed values.

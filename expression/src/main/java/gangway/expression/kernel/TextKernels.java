@@ -6,9 +6,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.expression.pattern.LikePattern;
 import gangway.expression.text.CaseConverter;
-import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
-import java.util.Arrays;
 
 /** String kernels that work on UTF-8 bytes without decoding them. */
 public final class TextKernels {
@@ -27,28 +25,6 @@ public final class TextKernels {
                     rowCount,
                     results);
             return new LongVector(results, nulls);
-        };
-    }
-
-    /** Creates a kernel that concatenates all of its arguments. */
-    public static Kernel createConcatenation(Row row) {
-        KernelBuffers buffers = new KernelBuffers();
-        OutputBuffer output = new OutputBuffer();
-        return (arguments, rowCount, nulls) -> {
-            TextRows[] parts = new TextRows[arguments.length];
-            Arrays.setAll(parts, index -> TextRows.of(arguments[index]).withCodes(rowCount));
-            int[] offsets = buffers.getInts(rowCount + 1);
-            output.truncate(0);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
-                    for (TextRows part : parts) {
-                        part.writeRow(rowIndex, output);
-                        row.reserveResults(output.getLength());
-                    }
-                }
-                offsets[rowIndex + 1] = output.getLength();
-            }
-            return new TextVector(output.getBytes(), offsets, nulls);
         };
     }
 

@@ -109,8 +109,8 @@ final class DateTimeFunctions {
         Function<Row, ZoneId> zone = row -> DateTimeFieldFunctions.getZone(row, kind);
         Volatility volatility = DateTimeFieldFunctions.getVolatility(kind);
         for (ArithmeticOperator operator : List.of(ArithmeticOperator.ADD, ArithmeticOperator.SUBTRACT)) {
-            ToLongFunction<Row> function =
-                    row -> DateTimes.addInterval(row.getLong(0), getAddend(row, operator), zone.apply(row));
+            ToLongFunction<Row> function = row -> DateTimes.addInterval(
+                    row.getLong(0), getAddend(row, operator), row.getCompiled(zone.apply(row), ZoneConverter::new));
             library.define(declare.apply(operator.getSymbol() + "(T,interval) T"), function::applyAsLong)
                     .setVolatility(volatility)
                     .setKernel((call, context, _) -> {
@@ -147,9 +147,12 @@ final class DateTimeFunctions {
     }
 
     private static void defineIntervalFunctions(FunctionLibrary library) {
-        library.define("+(interval,interval) interval", row -> Intervals.add(row.getInterval(0), row.getInterval(1)));
+        library.define("+(interval,interval) interval", row -> Intervals.add(row.getInterval(0), row.getInterval(1)))
+                .setKernel((_, _, boxed) -> DateTimeKernels.createIntervalSum(ArithmeticOperator.ADD, boxed));
         library.define(
-                "-(interval,interval) interval", row -> Intervals.subtract(row.getInterval(0), row.getInterval(1)));
+                        "-(interval,interval) interval",
+                        row -> Intervals.subtract(row.getInterval(0), row.getInterval(1)))
+                .setKernel((_, _, boxed) -> DateTimeKernels.createIntervalSum(ArithmeticOperator.SUBTRACT, boxed));
         library.define("-(interval) interval", row -> Intervals.negate(row.getInterval(0)));
         library.define("*(interval,float8) interval", row -> Intervals.multiply(row.getInterval(0), row.getDouble(1)))
                 .setKernel((_, _, boxed) -> DateTimeKernels.createIntervalProduct(boxed));

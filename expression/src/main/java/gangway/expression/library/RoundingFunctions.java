@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import gangway.columnar.Decimal;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.kernel.ArithmeticKernels;
@@ -59,7 +60,9 @@ final class RoundingFunctions {
                             call,
                             (value, digitCount) -> {
                                 int scale = hasDigitCount ? (int) digitCount.getLow() : 0;
-                                return scale >= 0 && value.roundToScale(scale, mode);
+                                return scale >= 0
+                                        ? value.roundToScale(scale, mode)
+                                        : roundToPowerOfTen(value, -(long) scale, mode);
                             },
                             boxed);
                     int droppedCount = call.arguments().getFirst().type().scale()
@@ -84,5 +87,12 @@ final class RoundingFunctions {
                             ? new Cast(call.arguments().getFirst(), scaled.type(), true)
                             : scaled;
                 });
+    }
+
+    private static boolean roundToPowerOfTen(Decimal value, long exponent, RoundingMode mode) {
+        return exponent <= Numerics.MAX_LONG_EXPONENT
+                && value.setValue(value.getHigh(), value.getLow(), value.getScale() + (int) exponent)
+                        .roundToScale(0, mode)
+                && value.multiply(new Decimal().setValue(0, Numerics.getPowerOfTen((int) exponent), 0));
     }
 }

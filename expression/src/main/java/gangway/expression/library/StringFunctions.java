@@ -9,6 +9,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.ConcatenationKernel;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.TextKernels;
 import gangway.expression.text.CaseConverter;
@@ -39,7 +40,7 @@ final class StringFunctions {
     }
 
     private static void defineConcatenation(FunctionLibrary library) {
-        library.defineKernel("||(text,text) text", TextKernels::createConcatenation);
+        library.defineKernel("||(text,text) text", ConcatenationKernel::new);
         Function<Call, Expression> castOperands = call -> new Call(
                 "||(text,text)",
                 call.arguments().stream()

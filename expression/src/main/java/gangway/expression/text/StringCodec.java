@@ -60,10 +60,14 @@ final class StringCodec extends TextCodec {
 
     @Override
     public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
+        TextRows rows = TextRows.of(vector);
+        rows.writeRow(rowIndex, output);
         if (type.kind() == TypeKind.CHAR) {
-            super.formatRow(vector, rowIndex, output);
-        } else {
-            TextRows.of(vector).writeRow(rowIndex, output);
+            for (int length = Utf8Text.countCodePoints(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
+                    length < type.precision();
+                    length++) {
+                output.writeByte(' ');
+            }
         }
     }
 

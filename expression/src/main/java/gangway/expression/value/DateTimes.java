@@ -141,19 +141,22 @@ public final class DateTimes {
 
     /** Adds the months and then the days of {@code interval} in the local time of {@code zone}, and then its time. */
     public static long addInterval(long timestamp, Interval interval, ZoneId zone) {
+        return addInterval(timestamp, interval, new ZoneConverter(zone));
+    }
+
+    public static long addInterval(long timestamp, Interval interval, ZoneConverter zone) {
         if (isInfinite(timestamp)) {
             return timestamp;
         }
         long result = timestamp;
         if (interval.months() != 0) {
-            long local = TimeZones.convertToLocal(result, zone);
+            long local = zone.convertToLocal(result);
             long date = addMonths(getDate(local), interval.months());
-            result = TimeZones.convertToUtc(createTimestamp(date, getTimeOfDay(local)), zone);
+            result = zone.convertToUtc(createTimestamp(date, getTimeOfDay(local)));
         }
         if (interval.days() != 0) {
-            long local = TimeZones.convertToLocal(result, zone);
-            result = TimeZones.convertToUtc(
-                    createTimestamp(getDate(local) + interval.days(), getTimeOfDay(local)), zone);
+            long local = zone.convertToLocal(result);
+            result = zone.convertToUtc(createTimestamp(getDate(local) + interval.days(), getTimeOfDay(local)));
         }
         return addMicros(result, interval.micros());
     }

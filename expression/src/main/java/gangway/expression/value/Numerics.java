@@ -1,7 +1,5 @@
 package gangway.expression.value;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
 import gangway.columnar.SqlError;
@@ -166,15 +164,14 @@ public final class Numerics {
         return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
-    private static int getLeadingRank(Decimal value) {
+    public static int getLeadingRank(Decimal value) {
         if (value.fitsInLong() && value.getLow() != Long.MIN_VALUE) {
             return getLeadingRank(Math.abs(value.getLow()), value.getScale());
         }
         int weight = getWeight(value.countDigits(), value.getScale());
-        Decimal group =
-                new Decimal().setValue(value.getHigh(), value.getLow(), value.getScale() + DIGITS_PER_GROUP * weight);
-        checkState(group.roundToScale(0, RoundingMode.DOWN), "the leading group exceeds 128 bits");
-        return (weight << GROUP_BIT_COUNT) + Math.abs((int) group.getLow());
+        Decimal magnitude = new Decimal().setValue(value.getHigh(), value.getLow(), 0);
+        magnitude.removeSign();
+        return (weight << GROUP_BIT_COUNT) + magnitude.dropDigits(value.getScale() + DIGITS_PER_GROUP * weight);
     }
 
     private static int getLeadingRank(BigDecimal value) {

@@ -6,6 +6,7 @@ import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 
@@ -42,6 +43,9 @@ public final class ZoneConverter {
     }
 
     private int findOffsetSeconds(long timestamp) {
+        if (zone instanceof ZoneOffset offset) {
+            return offset.getTotalSeconds();
+        }
         int date = (int) DateTimes.getDate(timestamp);
         int slot = date & (SLOT_COUNT - 1);
         return slot < slotDates.length && slotDates[slot] == date ? slotOffsets[slot] : fillSlot(slot, date);
