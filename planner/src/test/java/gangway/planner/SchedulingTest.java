@@ -224,6 +224,19 @@ class SchedulingTest {
     }
 
     @Test
+    void prefersASuspectedReplicaToAnUnreachableOne() {
+        FakeCatalog catalog = FakeCatalog.createFreight(3);
+        ExecutionTarget target =
+                new ExecutionTarget(catalog, 48, Set.of(0, 1, 2), worker -> worker == 1 ? 60e9 : Double.NaN);
+
+        assertThat(catalog.bindQuery(planner, "SELECT sum(amount) FROM charges")
+                        .planDistributed(target)
+                        .vector()
+                        .getWorkers())
+                .containsExactly(0, 2);
+    }
+
+    @Test
     void sendsLookupsToTheReplicasWithoutBacklog() {
         FakeCatalog catalog = FakeCatalog.createFreight(3);
         BoundQuery query = catalog.bindQuery(planner, "SELECT name FROM customers WHERE customer_id = 1");

@@ -6,6 +6,7 @@ import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.FailureCause;
+import gangway.control.query.SilenceDetector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,12 +86,12 @@ public final class WorkerHealth {
     }
 
     /**
-     * Returns the workers that one plan avoids. It omits slow and new workers while a worker is suspected, because a slow
-     * replica is better than an unreachable one.
+     * Returns the workers that one plan avoids. It omits slow and new workers while a worker is merely suspected, because a plan
+     * chooses among avoided workers by their delays, which do not show a suspicion.
      */
     public Set<Integer> drawAvoidedWorkers(int workerCount, RandomGenerator random, long nowMillis) {
         Set<Integer> workerIndexes = getSuspectedWorkers();
-        if (workerIndexes.isEmpty()) {
+        if (getUnreachableWorkers().containsAll(workerIndexes)) {
             workerIndexes.addAll(clusterHealth.slowWorkers());
             workerIndexes.addAll(slowWorkers);
             workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, random, nowMillis));
@@ -100,6 +101,9 @@ public final class WorkerHealth {
 
     /** Returns how long a task currently waits on the worker, or NaN if that is unknown. */
     public double getDelayNanos(int workerIndex, long nowMillis) {
-        return delays.getDelayNanos(workerIndex, nowMillis);
+        return brokenLinks.contains(workerIndex)
+                        || clusterHealth.unreachableWorkers().contains(workerIndex)
+                ? (double) SilenceDetector.MAX_TIMEOUT.toNanos()
+                : delays.getDelayNanos(workerIndex, nowMillis);
     }
 }

@@ -196,7 +196,7 @@ final class Attempt {
     synchronized void onReport(QueryReport report) {
         if (!isEnded
                 && tracker.onReport(
-                        report.workerIndex(), report.splitIndex(), report.isConfirmation(), report.failure())) {
+                        report.workerIndex(), report.splitIndex(), report.isConfirmation(), findCause(report))) {
             reports.add(report);
             recordDelay(report);
             addSample(report);
@@ -282,6 +282,17 @@ final class Attempt {
                             this::sendToWorker),
                     this::fail);
         }
+    }
+
+    /** An unreachable worker loses its connections through no fault of its peers, and they may be the only other replicas. */
+    private @Nullable FailureCause findCause(QueryReport report) {
+        return report.failure() instanceof FailureCause.NodeLoss loss
+                        && services.workers()
+                                .getHealth()
+                                .getUnreachableWorkers()
+                                .contains(report.workerIndex())
+                ? new FailureCause.NodeLoss(loss.error(), List.of())
+                : report.failure();
     }
 
     private void recordDelay(QueryReport report) {

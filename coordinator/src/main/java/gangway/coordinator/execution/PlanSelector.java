@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
+    private static final int MAX_UNREACHABLE_REPLAN_COUNT = 4;
 
     /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
     private static final long MAX_MINIMAL_CPU_NANOS = 1_000_000_000;
@@ -109,10 +110,17 @@ final class PlanSelector {
         if (!usesUnavailableWorker(plan.vector(), catalog)) {
             return plan;
         }
-        boolean usesDeadWorker = Arrays.stream(plan.vector().getWorkers())
+        ResourceVector vector = plan.vector();
+        boolean usesDeadWorker = Arrays.stream(vector.getWorkers())
                 .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
         // A new plan usually costs an attempt, so changing suspicions could fail a ticket that has never run.
-        return usesDeadWorker || ++suspicionReplanCount <= MAX_SUSPICION_REPLAN_COUNT ? createPlan(catalog) : plan;
+        boolean usesUnreachableWorker =
+                health.getUnreachableWorkers().stream().anyMatch(workerIndex -> vector.getThreads(workerIndex) > 0);
+        return usesDeadWorker
+                        || ++suspicionReplanCount
+                                <= (usesUnreachableWorker ? MAX_UNREACHABLE_REPLAN_COUNT : MAX_SUSPICION_REPLAN_COUNT)
+                ? createPlan(catalog)
+                : plan;
     }
 
     /** Returns the profile of the current plan, with the measurements of {@code reports} in its text, or null if there is no plan yet. */

@@ -27,6 +27,9 @@ final class WorkerAssigner {
     private static final double SMALL_STAGE_WORK = 3_000_000;
 
     private static final int MAX_UNCOMBINED_WRITER_COUNT = 8;
+    /** A worker with this delay ranks below all other avoided workers. */
+    private static final double UNREACHABLE_DELAY_NANOS = 30e9;
+
     private static final int[] NO_CANDIDATES = {};
 
     private final DataLayout layout;
@@ -238,6 +241,10 @@ final class WorkerAssigner {
     private int[] removeAvoidedWorkers(int[] workers) {
         int[] remainingWorkers =
                 avoidedWorkers.isEmpty() ? workers : filterWorkers(workers, worker -> !avoidedWorkers.contains(worker));
+        if (remainingWorkers.length == 0) {
+            remainingWorkers = filterWorkers(
+                    workers, worker -> !(delayNanosByWorker.applyAsDouble(worker) >= UNREACHABLE_DELAY_NANOS));
+        }
         return remainingWorkers.length == 0 ? workers : remainingWorkers;
     }
 
