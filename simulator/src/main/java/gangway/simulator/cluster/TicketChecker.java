@@ -37,10 +37,14 @@ final class TicketChecker {
         Long earlierId = ticketIdsByRequest.putIfAbsent(request, ticketId);
         if (earlierId == null) {
             simulation.incrementCounter(Counter.TICKETS);
-        } else if (earlierId != ticketId) {
+        } else if (earlierId != ticketId && (request.isDetached() || !hasFailed(Math.min(earlierId, ticketId)))) {
             throw new PromiseViolation(
                     "P3", "request %s got tickets %s and %s".formatted(request.requestId(), earlierId, ticketId));
         }
+    }
+
+    private boolean hasFailed(long ticketId) {
+        return getTicket(ticketId).error() != null;
     }
 
     void onCancelRequested(QueryRequest request) {

@@ -60,8 +60,8 @@ final class Workload {
             requests.add(drawRequest());
             coordinator.submitQuery(requests.getLast());
         } else if (percentile < 74) {
-            // Only a detached request is promised its original ticket; a connection's repeat is found at its commit.
-            if (earlier.isDetached()) {
+            // A connection's write gets a new ticket, and only its commit finds that it is a repeat.
+            if (earlier.isDetached() || !earlier.isWrite()) {
                 coordinator.submitQuery(earlier);
             }
         } else if (percentile < 80) {
