@@ -57,7 +57,7 @@ public final class CoordinatorNode implements AutoCloseable {
             resources.register(Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()
-                    .start(() -> warmUp.runRounds(config, () -> queries.getQueryCount() > 0))::interrupt);
+                    .start(() -> warmUp.runRounds(config, queries::getSubmissionCount))::interrupt);
         }
         sqlServer.start(stack.sessions(), stack.authenticator(), credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();

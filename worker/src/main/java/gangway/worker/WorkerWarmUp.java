@@ -91,8 +91,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private void runWarmUp(NodeAddress coordinator) {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
-            IdleThrottle throttle =
-                    new IdleThrottle(() -> realQueries.hasRecentStart(IdleThrottle.MEASUREMENT_INTERVAL));
+            IdleThrottle throttle = new IdleThrottle(realQueries::getStartCount);
             throttle.awaitIdleCpu();
             cluster.startWorkers(
                     new WorkerOptions(

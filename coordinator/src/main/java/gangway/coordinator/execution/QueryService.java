@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -84,6 +85,7 @@ public final class QueryService implements AutoCloseable {
     private final CompletableFuture<@Nullable Void> drainStart = new CompletableFuture<>();
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+    private final AtomicLong submissionCount = new AtomicLong();
     private final NodeTimer timer = new NodeTimer("coordinator-timer");
     private volatile @Nullable Function<QueryRequest, QuerySpecification> detachedAnalyzer;
 
@@ -167,6 +169,7 @@ public final class QueryService implements AutoCloseable {
         Demand demand = execution.planDemand();
 
         mailboxesByQueryId.put(queryId, mailbox);
+        submissionCount.incrementAndGet();
         execution.requestTicket(demand);
         execution.startTimeout();
         mailbox.cancelOnRevocation(execution);
@@ -221,6 +224,10 @@ public final class QueryService implements AutoCloseable {
     /** Asks a worker for its own counters. The future fails if the worker does not answer within 2 s. */
     public CompletableFuture<WorkerStatus> fetchWorkerStatus(Worker worker) {
         return services.workers().fetchStatus(worker);
+    }
+
+    public long getSubmissionCount() {
+        return submissionCount.get();
     }
 
     /** Returns the number of this coordinator's queued and running statements. */

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,9 +54,9 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     }
 
     /** Runs queries in idle time, until the rounds end or the calling thread is interrupted. */
-    public void runRounds(NodeConfig config, BooleanSupplier isBusy) {
+    public void runRounds(NodeConfig config, LongSupplier realQueryCounter) {
         try (Closer resources = Closer.create()) {
-            IdleThrottle throttle = new IdleThrottle(isBusy);
+            IdleThrottle throttle = new IdleThrottle(realQueryCounter);
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class QueryRegistry {
     private final EarlyMessages earlyMessages = new EarlyMessages();
     private final Set<Long> startedGrantIndexes = new HashSet<>();
     private volatile int ownWorkerIndex = -1;
+    private final AtomicLong startCount = new AtomicLong();
     private volatile long lastStartMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
     private volatile Map<Integer, String> brokenLinks = Map.of();
@@ -129,11 +131,11 @@ public final class QueryRegistry {
 
     /** Returns whether no query runs, and none has started within {@code period}. */
     public boolean isIdle(Duration period) {
-        return queriesByGrantIndex.isEmpty() && !hasRecentStart(period);
+        return queriesByGrantIndex.isEmpty() && lastStartMillis < NodeTimer.readClockMillis() - period.toMillis();
     }
 
-    public boolean hasRecentStart(Duration period) {
-        return lastStartMillis >= NodeTimer.readClockMillis() - period.toMillis();
+    public long getStartCount() {
+        return startCount.get();
     }
 
     public synchronized void requestReconciliation(long tableId) {
@@ -156,6 +158,7 @@ public final class QueryRegistry {
         WorkerQuery query =
                 new WorkerQuery(start, coordinator, endpoint, links, services, threads, () -> onExited(start));
         lastStartMillis = NodeTimer.readClockMillis();
+        startCount.incrementAndGet();
         runStep(() -> {
             WorkerQuery previous = queriesByGrantIndex.get(grant.grantIndex());
             if (previous == null || (previous.hasExited() && previous.getSplitIndex() < start.splitIndex())) {
