@@ -169,9 +169,9 @@ final class Automaton {
         int[] table = transitions;
         int row = currentRow;
         int position = start;
-        // A search often stays in its first state, and while it does, no load depends on the previous one.
-        while (position != last && table[row + (bytes[position + (step >> 1)] & 0xFF)] == row) {
-            position += step;
+        // A forward search often stays in its first state, and while it does, no load depends on the previous one.
+        while (position < last && table[row + (bytes[position] & 0xFF)] == row) {
+            position++;
         }
         while (position != last) {
             int successor = table[row + (bytes[position + (step >> 1)] & 0xFF)];

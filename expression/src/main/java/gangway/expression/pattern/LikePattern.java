@@ -33,7 +33,6 @@ public final class LikePattern {
     private final byte @Nullable [] suffix;
 
     private final LiteralWord leadingBytes;
-    /** In reverse order: the last byte of the suffix is the lowest. */
     private final LiteralWord trailingBytes;
 
     /** Searches for the longest run of bytes without an underscore in the middle segments, if there is one. */
@@ -42,31 +41,32 @@ public final class LikePattern {
     /** Whether the pattern is one literal with a percent sign on at least one side. */
     private final boolean isOneLiteral;
 
-    /** Up to eight bytes that a word must have in the bits of {@code mask}. */
-    private record LiteralWord(long bits, long mask) {
+    /** The up to eight bytes at one end of a segment, as the low bytes of a word. */
+    private record LiteralWord(long bits, int length, boolean isAtEnd) {
         /** Takes the bytes from one end of {@code segment} up to an underscore. */
-        static LiteralWord fromSegment(byte[] segment, boolean isReversed) {
-            long bits = 0;
-            long mask = 0;
-            for (int index = 0; index < Math.min(segment.length, Long.BYTES); index++) {
-                byte value = segment[isReversed ? segment.length - 1 - index : index];
-                if (value == ANY_CHARACTER) {
-                    break;
-                }
-                bits |= (value & 0xFFL) << (Byte.SIZE * index);
-                mask |= 0xFFL << (Byte.SIZE * index);
+        static LiteralWord fromSegment(byte[] segment, boolean isAtEnd) {
+            int length = 0;
+            while (length < Math.min(segment.length, Long.BYTES)
+                    && segment[isAtEnd ? segment.length - 1 - length : length] != ANY_CHARACTER) {
+                length++;
             }
-            return new LiteralWord(bits, mask);
+            return new LiteralWord(ByteWords.readWord(segment, isAtEnd ? segment.length - length : 0), length, isAtEnd);
         }
 
-        int getLength() {
-            return Long.bitCount(mask) / Byte.SIZE;
-        }
-
-        /** Returns 1 if a text of {@code length} bytes whose end has {@code word} matches, and otherwise 0. */
-        long matchWord(long word, int length) {
-            long difference = (word & mask) ^ bits;
-            return ~(difference | -difference | (length - getLength())) >>> 63;
+        /** Writes 1 for each row that has these bytes, of which there is at least one, and 0 for the others. */
+        void markRows(byte[] bytes, int[] offsets, int rowCount, long[] results) {
+            int indexShift = isAtEnd ? 1 : 0;
+            int offsetShift = isAtEnd ? length : 0;
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                boolean isLongEnough = offsets[rowIndex + 1] - offsets[rowIndex] >= length;
+                results[rowIndex] =
+                        isLongEnough ? ByteWords.readWord(bytes, offsets[rowIndex + indexShift] - offsetShift) : ~bits;
+            }
+            long mask = -1L >>> (Long.SIZE - Byte.SIZE * length);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                long difference = (results[rowIndex] ^ bits) & mask;
+                results[rowIndex] = ~(difference | -difference) >>> 63;
+            }
         }
     }
 
@@ -154,7 +154,7 @@ public final class LikePattern {
 
     /** Returns whether matching reads more than the ends of most texts, in which case contiguous rows are searched at once. */
     public boolean searchesText() {
-        return (leadingBytes.mask | trailingBytes.mask) == 0 && middleSearch != null;
+        return leadingBytes.length + trailingBytes.length == 0 && middleSearch != null;
     }
 
     public boolean matches(String text) {
@@ -176,36 +176,16 @@ public final class LikePattern {
 
     /** Writes 0 for the rows that one literal rejects and 1 for the others, and returns whether all of that literal was compared. */
     private boolean markCandidates(TextRows rows, int rowCount, long[] results) {
-        if (suffix != null && trailingBytes.getLength() > leadingBytes.getLength()) {
-            markTrailingBytes(rows, rowCount, results);
-            return suffix.length <= Long.BYTES;
+        LiteralWord word = trailingBytes.length > leadingBytes.length ? trailingBytes : leadingBytes;
+        if (rows.codes() == null && word.length > 0) {
+            word.markRows(rows.bytes(), rows.offsets(), rowCount, results);
+            return suffix != null && prefix.length + suffix.length == word.length;
         }
-        if (leadingBytes.mask != 0) {
-            markLeadingBytes(rows, rowCount, results);
-            return prefix.length <= Long.BYTES;
-        }
-        if (middleSearch != null && rows.codes() == null) {
+        if (rows.codes() == null && middleSearch != null) {
             return middleSearch.markCandidates(rows.bytes(), rows.offsets(), rowCount, results);
         }
         Arrays.fill(results, 0, rowCount, 1);
         return false;
-    }
-
-    private void markLeadingBytes(TextRows rows, int rowCount, long[] results) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int start = rows.getStart(rowIndex);
-            results[rowIndex] =
-                    leadingBytes.matchWord(ByteWords.readWord(rows.bytes(), start), rows.getEnd(rowIndex) - start);
-        }
-    }
-
-    private void markTrailingBytes(TextRows rows, int rowCount, long[] results) {
-        int length = trailingBytes.getLength();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int end = rows.getEnd(rowIndex);
-            long word = ByteWords.readBigEndian(rows.bytes(), Math.max(end - length, 0), length);
-            results[rowIndex] = trailingBytes.matchWord(word, end - rows.getStart(rowIndex));
-        }
     }
 
     public boolean matches(byte[] bytes, int start, int end) {
