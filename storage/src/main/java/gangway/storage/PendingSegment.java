@@ -1,17 +1,11 @@
 package gangway.storage;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
-import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,25 +13,12 @@ import org.jspecify.annotations.Nullable;
  * without a commit stores nothing. Not thread-safe.
  */
 public final class PendingSegment implements AutoCloseable {
-    /** Linux caches an aligned write of this size as one huge page, from which scans copy faster. See journal/scan-speed.md. */
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
-
-    /** A file that starts with fewer bytes is likely to end before it fills a huge page. */
-    private static final int MIN_BYTES_FOR_HUGE_PAGES = HUGE_PAGE_BYTES / 8;
-
-    /** No query counts the write buffers, so all of them together take at most a 32nd of the heap. */
-    private static final Semaphore WRITE_BUFFER_PERMITS =
-            new Semaphore(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 32 / HUGE_PAGE_BYTES));
-
     private final SegmentStore store;
     private final SegmentId id;
     private final Path temporaryFile;
     private final int maxBufferedBytes;
     private byte[] bufferedBytes = new byte[0];
     private @Nullable FileOutputStream output;
-
-    /** Writes to {@link #output}, and holds a permit. */
-    private @Nullable OutputStream writeBuffer;
 
     PendingSegment(SegmentStore store, SegmentId id, Path temporaryFile, int maxBufferedBytes) {
         this.store = store;
@@ -54,13 +35,10 @@ public final class PendingSegment implements AutoCloseable {
         }
         if (output == null) {
             output = new FileOutputStream(temporaryFile.toFile());
-            if (bytes.length >= MIN_BYTES_FOR_HUGE_PAGES && WRITE_BUFFER_PERMITS.tryAcquire()) {
-                writeBuffer = new BufferedOutputStream(output, HUGE_PAGE_BYTES);
-            }
-            requireNonNullElse(writeBuffer, output).write(bufferedBytes);
+            output.write(bufferedBytes);
             bufferedBytes = new byte[0];
         }
-        requireNonNullElse(writeBuffer, output).write(bytes);
+        output.write(bytes);
     }
 
     public int getBufferedByteCount() {
@@ -91,8 +69,6 @@ public final class PendingSegment implements AutoCloseable {
             store.storeSegments(List.of(new SmallSegment(id, bufferedBytes)));
             return;
         }
-        requireNonNullElse(writeBuffer, output).flush();
-        releaseWriteBuffer();
         output.getFD().sync();
         output.close();
         store.verifyFile(id, temporaryFile);
@@ -102,17 +78,9 @@ public final class PendingSegment implements AutoCloseable {
     @Override
     public void close() throws IOException {
         bufferedBytes = new byte[0];
-        releaseWriteBuffer();
         if (output != null) {
             output.close();
             Files.deleteIfExists(temporaryFile);
-        }
-    }
-
-    private void releaseWriteBuffer() {
-        if (writeBuffer != null) {
-            writeBuffer = null;
-            WRITE_BUFFER_PERMITS.release();
         }
     }
 }
