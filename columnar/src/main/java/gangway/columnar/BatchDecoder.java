@@ -93,9 +93,10 @@ public final class BatchDecoder {
                 doubles = Buffers.ensureCapacity(doubles, rowCount);
                 return new DoubleVector(doubles, nulls);
             }
-            ints = Buffers.ensureCapacity(ints, rowCount + 1);
-            Arrays.fill(ints, 0, rowCount + 1, 0);
-            return new TextVector(new byte[0], ints, nulls);
+            ints = Buffers.ensureCapacity(ints, rowCount);
+            Arrays.fill(ints, 0, rowCount, 0);
+            return new DictionaryVector(
+                    ints, ((DictionaryVector) ConstantVectors.getNulls(DataType.TEXT)).dictionary(), nulls);
         }
 
         private boolean[] readNulls(ByteBuffer input, int rowCount) {

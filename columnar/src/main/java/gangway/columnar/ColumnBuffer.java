@@ -62,7 +62,10 @@ public final class ColumnBuffer {
         if (count == 0) {
             return;
         }
-        if (ConstantVectors.isConstantNull(source) && lastDictionary == null) {
+        // Text stays encoded if it can, because grouping sets alternate between NULL and a dictionary.
+        if (lastDictionary == null
+                && (rowCount > 0 || !(source instanceof DictionaryVector))
+                && ConstantVectors.isConstantNull(source)) {
             values.appendNulls(count);
             rowCount += count;
             return;

@@ -73,7 +73,10 @@ public final class Accumulators {
                         ? new PrimitiveExtremumAccumulator(type, isMaximum)
                         : new DecimalAccumulator(
                                 type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
-            case OBJECT -> PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
+            case OBJECT ->
+                type.kind() == TypeKind.INTERVAL
+                        ? new IntervalExtremumAccumulator(isMaximum)
+                        : PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
         };
     }
 }

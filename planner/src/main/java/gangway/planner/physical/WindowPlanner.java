@@ -12,6 +12,7 @@ import gangway.expression.WindowFunction;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
+import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
@@ -30,8 +31,8 @@ final class WindowPlanner {
 
     private static final double MAX_GATHERED_ROW_COUNT = 1e6;
 
-    /** With more partitions for each row, a rank limit costs more than the rows that it drops. */
-    private static final double MAX_LIMITED_PARTITION_FRACTION = 0.25;
+    /** If a task has more partitions for each row, a rank limit costs more than the rows that it drops. */
+    private static final double MAX_LIMITED_PARTITION_FRACTION = 0.4;
 
     private WindowPlanner() {}
 
@@ -126,7 +127,16 @@ final class WindowPlanner {
         // The estimate for several or computed keys is only an upper bound.
         if (keys.size() == 1
                 && context.estimateValues(keys.getFirst()).hasStatistics()
-                && partitionCount > MAX_LIMITED_PARTITION_FRACTION * input.rowCount()) {
+                && !Costs.isHotKey(
+                        context.estimateValues(keys.getFirst()).estimateLargestShare(true),
+                        input.locality().taskCount())
+                && (input.locality().keepsGroupsTogether(keys)
+                                ? partitionCount
+                                : Cardinality.estimatePartialGroups(
+                                        partitionCount,
+                                        input.rowCount(),
+                                        input.locality().taskCount()))
+                        > MAX_LIMITED_PARTITION_FRACTION * input.rowCount()) {
             return input;
         }
         return input.forbidReplication()
