@@ -27,7 +27,7 @@ so only factors mean anything, except where a row says that the variants alterna
 
 ## Decision
 
-All are kept. The gain of text as words is within the noise for a key of one column. It stays because a composite key such as
+All were kept; [join-hash-index.md](join-hash-index.md) later replaced the ranked index and the partitioned tables. The gain of text as words is within the noise for a key of one column. It stays because a composite key such as
 (account, invoice id) then needs no string table, which was a quarter of the profile of `receivables_aging`.
 
 A probe in cache costs 2 ns. What remains in the large joins is memory latency: three dependent reads (bitmap, key, payload),

@@ -36,7 +36,9 @@ Each rewrite is its own pass over the logical tree, and uses no statistics, so t
 `EXISTS` with one inequality could instead compare with each key's least and greatest value. That is linear even without any
 match, but aggregates the whole inner table, so the engine's early exit was preferred.
 
-## What is still slow
+## What was still slow
+
+The first two were later fixed: see [join-cliffs.md](join-cliffs.md).
 
 An as-of lookup (`ORDER BY date DESC LIMIT 1` under an inequality) ranks every earlier row of each distinct outer value. An outer
 or semi join on a disjunction is a nested loop. A join of 3 million periods with 12 dates took 621 against DuckDB's 356, and a

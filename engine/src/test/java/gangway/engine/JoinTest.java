@@ -96,12 +96,7 @@ class JoinTest {
                             random.nextInt(3) == 0)
                     .toConjunct());
         }
-        Function<Expression, List<List<Object>>> runJoin = residual -> host.runPlan(
-                new PlanNode.Join(joinType, join.probe(), join.build(), join.keys(), residual, join.outputColumns()));
-        Expression residual = Expressions.combineConjuncts(conjuncts);
-
-        TestRows.assertSameRowsInAnyOrder(
-                runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
+        assertSameRowsAsWithoutSearch(host, join, Expressions.combineConjuncts(conjuncts));
     }
 
     /** Covers open ends, empty and overlapping periods, and the extreme values. A residual under OR is the reference. */
@@ -153,10 +148,7 @@ class JoinTest {
                                 columns.apply(5),
                                 random.nextBoolean())
                         .toConjunct()));
-        Function<Expression, List<List<Object>>> runJoin = condition -> host.runPlan(new PlanNode.Join(
-                join.type(), join.probe(), join.build(), join.keys(), condition, join.outputColumns()));
-        TestRows.assertSameRowsInAnyOrder(
-                runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
+        assertSameRowsAsWithoutSearch(host, join, residual);
     }
 
     /** The same join on long text, which a hash table indexes, is the reference. Some ids repeat, and some of those with another account. */
@@ -287,6 +279,45 @@ class JoinTest {
         TestRows.assertSameRowsInAnyOrder(host.runPlan(join), computeExpected(join, probe, build));
     }
 
+    /** NULL is a wildcard. The last column gets too many values for its bitmaps. A residual under OR is the reference. */
+    @ParameterizedTest
+    @EnumSource
+    void givesTheSameRowsWithAndWithoutTheBitmapsOfRules(JoinType type) {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode.Join join = createJoin(
+                type,
+                host.addTable(
+                        types,
+                        TestRows.createRows(
+                                20_000,
+                                index -> TestRows.createRow(
+                                        index % 3,
+                                        index % 11 == 0 ? null : "entity" + index % 47,
+                                        index < 8000 ? index % 101 : index))),
+                host.addTable(
+                        types,
+                        TestRows.createRows(
+                                150,
+                                index -> TestRows.createRow(
+                                        index % 2,
+                                        index % 5 == 0 ? null : "entity" + index % 43,
+                                        index % 35 == 1 ? null : index % 89))),
+                FIRST_COLUMNS,
+                false);
+        List<Expression> conjuncts = new ArrayList<>();
+        for (int column = 1; column < types.size(); column++) {
+            Expression pattern = new Expression.ColumnReference(types.size() + column, types.get(column));
+            conjuncts.add(new Expression.Or(List.of(
+                    new Expression.IsNull(pattern),
+                    new Expression.Comparison(
+                            ComparisonOperator.EQUAL,
+                            pattern,
+                            new Expression.ColumnReference(column, pattern.type())))));
+        }
+        assertSameRowsAsWithoutSearch(host, join, new Expression.And(conjuncts));
+    }
+
     /** Most build rows have one key, so that their partition is joined in several chunks. */
     @ParameterizedTest
     @EnumSource
@@ -317,14 +348,41 @@ class JoinTest {
     void partitionsAgainWhenOnePartitionExceedsMemory() {
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
         host.memory.hardLimit = 8 << 20;
-        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(1500, List::of));
+        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(2600, List::of));
         PlanNode build = createJoin(JoinType.INNER, numbers, numbers, List.of(), false);
-        PlanNode probe = host.addTable(PAIR_TYPES, TestRows.createRows(2000, index -> List.of(index, index / 2)));
+        PlanNode probe = host.addTable(PAIR_TYPES, TestRows.createRows(3000, index -> List.of(index, index / 2)));
         List<JoinKey> keys = List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false));
 
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createJoin(JoinType.INNER, probe, build, keys, false)),
-                TestRows.createRows(1500, index -> List.of(index, index / 2, index, index / 2)));
+                TestRows.createRows(2600, index -> List.of(index, index / 2, index, index / 2)));
+    }
+
+    /** A key word holds the length in one byte. */
+    @Test
+    void distinguishesLongProbeStringsFromTheirPrefixes() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        List<DataType> types = List.of(DataType.TEXT);
+        PlanNode probe =
+                host.addTable(types, TestRows.createRows(600, index -> List.of("key1001" + "1".repeat((int) index))));
+        PlanNode build = host.addTable(types, TestRows.createRows(100, index -> List.of("key" + (1000 + index))));
+
+        assertThat(host.runPlan(createJoin(JoinType.ANTI, probe, build, FIRST_COLUMNS, false)))
+                .hasSize(599);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void matchesNestedLoopsOnRepeatedText(JoinType type) {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT);
+        List<List<Object>> probe = TestRows.createRows(
+                5000, index -> TestRows.createRow(index % 4, index % 7 == 0 ? null : "a" + index % 29));
+        List<List<Object>> build = TestRows.createRows(27, index -> List.of(index % 3, "a" + index));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode.Join join =
+                createJoin(type, host.addTable(types, probe), host.addTable(types, build), FIRST_COLUMNS, true);
+
+        TestRows.assertSameRowsInAnyOrder(host.runPlan(join), computeExpected(join, probe, build));
     }
 
     /** The payload's range grows in both directions through every packed width, and late numerics exceed 64 bits. */
@@ -443,6 +501,14 @@ class JoinTest {
             TestRows.assertSameRowsInAnyOrder(
                     host.runPlan(upper), computeExpected(upper, computeExpected(lower, probe, build), upperBuild));
         }
+    }
+
+    private static void assertSameRowsAsWithoutSearch(TestHost host, PlanNode.Join join, Expression residual) {
+        Function<Expression, List<List<Object>>> runJoin = condition -> host.runPlan(new PlanNode.Join(
+                join.type(), join.probe(), join.build(), join.keys(), condition, join.outputColumns()));
+
+        TestRows.assertSameRowsInAnyOrder(
+                runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
     }
 
     /** The residual, if any, is that the probe row's last column is less than the build row's. */

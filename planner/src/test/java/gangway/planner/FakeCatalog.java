@@ -197,7 +197,12 @@ final class FakeCatalog implements RelationResolver, DataLayout {
                 .toList());
         return column.topValueFraction > 0
                 ? new ColumnStatistics(
-                        0, 0, uniform.minimum(), uniform.maximum(), uniform.distinctSketch(), frequentValues)
+                        getRowCount(tableId) / 3,
+                        0,
+                        uniform.minimum(),
+                        uniform.maximum(),
+                        uniform.distinctSketch(),
+                        frequentValues)
                 : uniform;
     }
 

@@ -3,8 +3,10 @@ package gangway.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
+import gangway.columnar.DataType;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Join;
@@ -100,6 +102,41 @@ class JoinRewriteTest {
                 .anyMatch(join -> join.type() == JoinType.SEMI
                         && join.probe() instanceof TableScan scan
                         && scan.tableId() == eventsId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM (SELECT name, sum(ship_day) FROM shipments JOIN customers USING (customer_id) GROUP BY 1) t JOIN customers USING (name) WHERE country = 'a'",
+                "SELECT delay FROM shipments s LEFT JOIN events e ON e.trip_id::text = 'T' || s.shipment_id::text WHERE ship_day = 3"
+            })
+    void transfersKeysThroughDimensionsAndExpressions(String sql) {
+        assertThat(findNodes(sql, Join.class)).anyMatch(join -> join.type() == JoinType.SEMI);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JOIN, ship_day > 400, true", "LEFT JOIN, ship_day > 400, true", "JOIN, ship_day > 0, false"})
+    void restrictsAShuffledInputToTheIdsOfAPeriod(String joinKind, String condition, boolean expectsRange) {
+        List<Join> joins = findNodes(
+                "SELECT lane_id, delay FROM shipments %s events USING (shipment_id) WHERE %s"
+                        .formatted(joinKind, condition),
+                Join.class);
+
+        assertThat(joins.stream().anyMatch(join -> join.keys().isEmpty())).isEqualTo(expectsRange);
+    }
+
+    @Test
+    void skipsFrequentNullKeysInTheScan() {
+        catalog.addTable(
+                "claims",
+                new Distribution.Unkeyed(16),
+                1_000_000,
+                new FakeCatalog.Column("shipment_id", DataType.BIGINT, 1000, 0.5));
+
+        assertThat(findNodes("SELECT lane_id FROM claims JOIN shipments USING (shipment_id)", TableScan.class))
+                .anyMatch(scan -> !scan.domains().isEmpty());
+        assertThat(findNodes("SELECT lane_id FROM claims LEFT JOIN shipments USING (shipment_id)", TableScan.class))
+                .allMatch(scan -> scan.domains().isEmpty());
     }
 
     @Test

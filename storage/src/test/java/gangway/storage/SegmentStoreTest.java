@@ -312,6 +312,22 @@ class SegmentStoreTest {
     }
 
     @Test
+    void testsFewRowsOfALargeDictionaryAgainstTextKeys() throws IOException {
+        List<StoredColumn> columns = List.of(KEY, new StoredColumn(1, DataType.TEXT, null));
+        List<List<Object>> rows = LongStream.range(0, 16_000)
+                .mapToObj(index -> List.<Object>of(index, "name" + index % 2000))
+                .toList();
+        TextKeyFilter keys = new TextKeyFilter(10);
+        keys.addKeys(Batch.fromRows(getTypes(columns), rows.subList(20, 30)).getColumn(1), 10);
+        writeSegment(1, columns, rows);
+        ScanCursor cursor =
+                openCursor(columns, List.of(new ColumnFilter(KEY, new ValueDomain.Range(0L, true, 99L, true))), 1);
+        cursor.addKeyFilter(1, keys);
+
+        assertThat(readRows(cursor, columns)).isEqualTo(rows.subList(20, 30));
+    }
+
+    @Test
     void skipsBlocksWithoutAKeyOfTheKeyFilter() throws IOException {
         writeSegment(
                 1,

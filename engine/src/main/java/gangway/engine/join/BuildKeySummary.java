@@ -83,20 +83,27 @@ public record BuildKeySummary(
                 keyFilter);
     }
 
-    /** Returns the probe values that can satisfy {@code inequality} with a build value in {@code range}, or null if unknown. */
-    static @Nullable BuildKeySummary summarizeBound(JoinInequality inequality, @Nullable CodeRange range) {
+    /** Returns the probe values that can satisfy {@code inequality} with a value of {@code buildColumn}, or null if unknown. */
+    static @Nullable BuildKeySummary summarizeBound(JoinInequality inequality, BuildRows rows, int buildColumn) {
         DataType type = inequality.build().type();
-        if (type.getRepresentation() != TypeKind.Representation.LONG
-                || range == null
-                || range.isEmpty()
-                || (inequality.acceptsNull() && range.isNullable())) {
-            return null;
+        CodeRange range = rows.getRange(buildColumn);
+        Object bound = null;
+        if (type.getRepresentation() == TypeKind.Representation.LONG
+                && range != null
+                && !range.isEmpty()
+                && !(inequality.acceptsNull() && range.isNullable())) {
+            bound = Values.boxLong(type, inequality.isUpperBound() ? range.getMaximum() : range.getMinimum());
+        } else if ((type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR) && rows.getRowCount() == 1) {
+            bound = Values.getValue(
+                    type, rows.selectColumns(buildColumn).getFirst().getColumn(0), 0);
         }
-        return new BuildKeySummary(
-                inequality.isUpperBound()
-                        ? new ValueDomain.Range(null, false, Values.boxLong(type, range.getMaximum()), true)
-                        : new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, null, false),
-                null);
+        return bound == null
+                ? null
+                : new BuildKeySummary(
+                        inequality.isUpperBound()
+                                ? new ValueDomain.Range(null, false, bound, true)
+                                : new ValueDomain.Range(bound, true, null, false),
+                        null);
     }
 
     long getRetainedBytes() {

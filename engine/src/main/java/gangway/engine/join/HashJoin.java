@@ -265,7 +265,7 @@ public final class HashJoin {
                                     type, rows, key.buildColumn(), bitmap, buildsWholeTable, driver::checkpoint));
         }
         for (JoinInequality inequality : layout.inequalities) {
-            summaries.add(BuildKeySummary.summarizeBound(inequality, rows.getRange(layout.getBuildColumn(inequality))));
+            summaries.add(BuildKeySummary.summarizeBound(inequality, rows, layout.getBuildColumn(inequality)));
         }
     }
 

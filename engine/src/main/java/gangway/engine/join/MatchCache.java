@@ -2,6 +2,7 @@ package gangway.engine.join;
 
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.engine.key.KeyTable;
 import gangway.engine.memory.MemoryReservation;
@@ -48,12 +49,18 @@ final class MatchCache {
     private int firstNewId;
     private long seenRowCount;
 
-    MatchCache(JoinLayout layout, JoinTable table, Driver driver, RowMatcher.@Nullable PairConsumer consumer) {
+    MatchCache(
+            JoinLayout layout,
+            JoinTable table,
+            Driver driver,
+            @Nullable RuleFinder rules,
+            RowMatcher.@Nullable PairConsumer consumer) {
         this.consumer = consumer;
         this.driver = driver;
         conditionColumns = listConditionColumns(layout);
         combinations = new KeyTable(Columns.selectTypes(layout.probeTypes, conditionColumns));
         matcher = new RowMatcher(layout, table, driver, consumer == null ? null : this::recordPairs);
+        matcher.useRules(rules);
         gatherer = new BatchGatherer(layout.probeTypes);
         memory = driver.resources().createReservation();
     }
@@ -65,9 +72,12 @@ final class MatchCache {
                 && layout.type != JoinType.NULL_AWARE_MARK
                 && !FunctionRegistry.isVolatile(layout.residual)
                 && Columns.selectTypes(layout.probeTypes, listConditionColumns(layout)).stream()
-                        .allMatch(type -> type.getRepresentation() == TypeKind.Representation.LONG
-                                || (type.getRepresentation() == TypeKind.Representation.TEXT
-                                        && type.kind() != TypeKind.JSONB));
+                        .allMatch(MatchCache::areEqualValuesIdentical);
+    }
+
+    static boolean areEqualValuesIdentical(DataType type) {
+        return type.getRepresentation() == TypeKind.Representation.LONG
+                || (type.getRepresentation() == TypeKind.Representation.TEXT && type.kind() != TypeKind.JSONB);
     }
 
     /** Has the effect of {@link RowMatcher#matchRows}, or returns false, having emitted nothing, if the cache is of no further use. */

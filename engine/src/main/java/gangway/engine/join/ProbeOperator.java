@@ -34,6 +34,7 @@ final class ProbeOperator extends StreamingOperator {
     private final JoinProjection output;
     private final RowMatcher matcher;
     private @Nullable MatchCache matchCache;
+    private @Nullable RuleFinder rules;
     private long probedRowCount;
     private @Nullable RowMatcher nullBuildKeyMatcher;
     private @Nullable RowMatcher nullProbeKeyMatcher;
@@ -65,8 +66,13 @@ final class ProbeOperator extends StreamingOperator {
         Arrays.fill(reusedFlags.isUnknown(), false);
         boolean wasSmall = probedRowCount < Batch.MAX_ROW_COUNT;
         probedRowCount += probe.rowCount();
-        if (wasSmall && probedRowCount >= Batch.MAX_ROW_COUNT && MatchCache.isSuitable(layout, table)) {
-            matchCache = new MatchCache(layout, table, driver, layout.type.emitsPairs() ? this::emitPairs : null);
+        if (wasSmall && probedRowCount >= Batch.MAX_ROW_COUNT) {
+            rules = RuleFinder.tryCreate(layout, table, driver);
+            matcher.useRules(rules);
+            if (MatchCache.isSuitable(layout, table)) {
+                matchCache =
+                        new MatchCache(layout, table, driver, rules, layout.type.emitsPairs() ? this::emitPairs : null);
+            }
         }
         boolean padsInPlace = layout.type.emitsPairs() && layout.tracksProbeRows() && matcher.hasUniqueMatches();
         isPaddingPending = padsInPlace;
@@ -84,6 +90,9 @@ final class ProbeOperator extends StreamingOperator {
     @Override
     public void finish() {
         releaseMatchCache();
+        if (rules != null) {
+            rules.releaseMemory();
+        }
         super.finish();
     }
 

@@ -110,11 +110,12 @@ final class RangeIndex {
     }
 
     /** Searches for the rows of one probe batch at a time. Confined to one driver. */
-    final class Finder {
+    final class Finder implements CandidateFinder {
         private final long[] firstBounds = new long[Batch.MAX_ROW_COUNT];
         private final long[] secondBounds = new long[Batch.MAX_ROW_COUNT];
 
-        void loadBatch(Batch probe) {
+        @Override
+        public void loadBatch(Batch probe) {
             computeImages(
                     first,
                     probe.getColumn(first.probeColumn),
@@ -131,8 +132,8 @@ final class RangeIndex {
                     secondBounds);
         }
 
-        /** Returns the first candidate among the entries of one key, or {@code end}. */
-        int findFirstEntry(int probeRow, int start, int end) {
+        @Override
+        public int findFirstEntry(int probeRow, int start, int end) {
             long bound = firstBounds[probeRow];
             int low = start;
             for (int length = end - start; length > 1; length -= length / 2) {
@@ -141,8 +142,8 @@ final class RangeIndex {
             return firstImages[low] < bound ? end : findEntry(probeRow, low, end);
         }
 
-        /** Returns the first candidate from {@code start}, which is not before the key's first, or {@code end}. */
-        int findEntry(int probeRow, int start, int end) {
+        @Override
+        public int findEntry(int probeRow, int start, int end) {
             long bound = secondBounds[probeRow];
             if (start < end && secondMaxima[0][start] >= bound) {
                 return start;
@@ -158,7 +159,8 @@ final class RangeIndex {
             return end;
         }
 
-        int getPosition(int entry) {
+        @Override
+        public int getPosition(int entry) {
             return positions[entry];
         }
     }

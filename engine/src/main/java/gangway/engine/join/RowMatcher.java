@@ -8,6 +8,7 @@ import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
+import gangway.engine.vector.Selections;
 import gangway.expression.Expression;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
@@ -23,13 +24,16 @@ final class RowMatcher {
         boolean acceptPairs(ProbeRows probeRows, int[] buildRows, int count);
     }
 
+    /** Beyond this many consecutive pairs, vector instructions list them faster. */
+    private static final int MIN_FILLED_PAIR_COUNT = 16;
+
     private final JoinLayout layout;
     private final JoinTable table;
     private final Driver driver;
     private final @Nullable PairConsumer consumer;
     private final int[] probeKeyColumns;
     private final KeyFinder finder;
-    private final RangeIndex.@Nullable Finder rangeFinder;
+    private @Nullable CandidateFinder candidateFinder;
     private final PeriodIndex.@Nullable Finder periodFinder;
     private final @Nullable Filter residual;
     private final JoinProjection residualInput;
@@ -50,7 +54,7 @@ final class RowMatcher {
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = createFinder(layout, table);
-        rangeFinder = table.createRangeFinder();
+        candidateFinder = table.createRangeFinder();
         periodFinder = table.createPeriodFinder();
         Expression condition = periodFinder != null && layout.residualConjunctCount == 2 ? null : layout.residual;
         int[] columns = layout.residualColumns;
@@ -62,6 +66,10 @@ final class RowMatcher {
         }
         residual = condition == null ? null : Filter.compile(condition, driver.context());
         residualInput = new JoinProjection(layout, table, columns);
+    }
+
+    void useRules(@Nullable RuleFinder rules) {
+        candidateFinder = rules == null ? candidateFinder : rules;
     }
 
     static KeyFinder createFinder(JoinLayout layout, JoinTable table) {
@@ -128,8 +136,8 @@ final class RowMatcher {
             startOffsets[index] = keyOffsets[keyIds[index]];
             endOffsets[index] = keyOffsets[keyIds[index] + 1];
         }
-        if (rangeFinder != null) {
-            rangeFinder.loadBatch(probe);
+        if (candidateFinder != null) {
+            candidateFinder.loadBatch(probe);
         }
         // If one match decides a probe row, its pairs are tested in rounds of growing size.
         boolean[] decidedFlags = consumer != null || layout.tracksBuildRows() ? null : probeFlags;
@@ -149,7 +157,7 @@ final class RowMatcher {
         int[] buildRows = this.buildRows;
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
-        RangeIndex.Finder ranges = rangeFinder;
+        CandidateFinder entries = candidateFinder;
         boolean hasRemainingPairs = false;
         int count = 0;
         for (int index = 0; index < candidates.getCount(); index++) {
@@ -162,11 +170,18 @@ final class RowMatcher {
             if (offset >= endOffset || (decidedFlags != null && decidedFlags[probeRow])) {
                 continue;
             }
-            offset = ranges == null ? offset : ranges.findFirstEntry(probeRow, offset, endOffset);
+            offset = entries == null ? offset : entries.findFirstEntry(probeRow, offset, endOffset);
             for (int pairCount = 0; offset < endOffset && pairCount < maxPairCount; pairCount++) {
+                if (endOffset - offset > MIN_FILLED_PAIR_COUNT && entries == null && decidedFlags == null) {
+                    int filledCount = Math.min(endOffset - offset, capacity - count) - 1;
+                    Arrays.fill(probeRows, count, count + filledCount, probeRow);
+                    fillAscending(buildRows, count, filledCount, offset);
+                    count += filledCount;
+                    offset += filledCount;
+                }
                 probeRows[count] = probeRow;
                 buildRows[count++] = getPosition(offset);
-                offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset);
+                offset = entries == null ? offset + 1 : entries.findEntry(probeRow, offset + 1, endOffset);
                 if (count == capacity) {
                     if (!processPairs(listedRows, buildRows, count, probeFlags)) {
                         return false;
@@ -196,7 +211,7 @@ final class RowMatcher {
     }
 
     private int getPosition(int offset) {
-        return rangeFinder == null ? offset : rangeFinder.getPosition(offset);
+        return candidateFinder == null ? offset : candidateFinder.getPosition(offset);
     }
 
     /** Applies the residual to the pairs of {@code candidateRows} and {@code matches}; returns whether more are needed. */
@@ -219,6 +234,13 @@ final class RowMatcher {
             setFlags(table.matchFlags, matches, count);
         }
         return consumer == null || count == 0 || consumer.acceptPairs(rows, matches, count);
+    }
+
+    private static void fillAscending(int[] values, int startIndex, int count, int firstValue) {
+        int[] identity = Selections.getIdentity();
+        for (int index = startIndex; index < startIndex + count; index++) {
+            values[index] = identity[index] + (firstValue - startIndex);
+        }
     }
 
     private static void setFlags(boolean[] flags, int[] selection, int count) {

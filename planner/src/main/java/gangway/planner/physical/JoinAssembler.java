@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 /** Builds the plan nodes and stages of a chosen join tree. An instance is used once. */
 final class JoinAssembler {
     /** NULL keys all hash to one partition, so they are dropped before an exchange if they would overload it, or exceed this fraction. */
-    private static final double MAX_NULL_KEY_FRACTION = 0.25;
+    static final double MAX_NULL_KEY_FRACTION = 0.25;
 
     /** Tells which rows a left join has padded. */
     private static final Measure COUNT_ROWS = Measure.fromCall(AggregateComputation.ofCount());
@@ -187,11 +187,16 @@ final class JoinAssembler {
     }
 
     /** Moves one input to the tasks of the join, and computes its keys. */
-    private static Subplan.Extension prepareInput(Subplan input, JoinTree.BinaryJoin join, boolean isBuild) {
+    private static Subplan.Extension prepareInput(Subplan wholeInput, JoinTree.BinaryJoin join, boolean isBuild) {
         JoinStrategy strategy = join.strategy();
         JoinType type = join.condition().type();
         Function<KeyPair, Expression> side = isBuild ? KeyPair::build : KeyPair::probe;
-        Subplan moved = switch (isBuild ? strategy.buildMovement() : strategy.probeMovement()) {
+        boolean emitsUnmatchedRows = isBuild ? type.emitsUnmatchedBuildRows() : type.emitsUnmatchedProbeRows();
+        JoinStrategy.Movement movement = isBuild ? strategy.buildMovement() : strategy.probeMovement();
+        Subplan input = emitsUnmatchedRows
+                ? wholeInput
+                : restrictToKeyRange(wholeInput, join.condition(), isBuild, movement != JoinStrategy.Movement.NONE);
+        Subplan moved = switch (movement) {
             case NONE -> input;
             case GATHER -> input.gatherRows();
             case BROADCAST -> {
@@ -203,7 +208,6 @@ final class JoinAssembler {
                 yield (gathersFirst ? input.gatherRows() : input).broadcastRows();
             }
             case REPARTITION -> {
-                boolean emitsUnmatchedRows = isBuild ? type.emitsUnmatchedBuildRows() : type.emitsUnmatchedProbeRows();
                 List<Expression> nullFilters = new ArrayList<>();
                 for (KeyPair key : strategy.partitionKeys()) {
                     double nullFraction =
@@ -223,6 +227,27 @@ final class JoinAssembler {
             }
         };
         return moved.addColumns(join.condition().keys().stream().map(side).toList());
+    }
+
+    private static Subplan restrictToKeyRange(
+            Subplan input, JoinCondition condition, boolean isBuild, boolean isMoved) {
+        // A probe side that stays in its stage gets a runtime filter.
+        if (!isBuild && !isMoved) {
+            return input;
+        }
+        double laterWork = Costs.estimateHashJoin(0, input.rowCount(), input.getRowBytes())
+                + input.context()
+                        .estimateTextHashing(Lists.transform(condition.keys(), KeyPair::build), input.rowCount())
+                + (isMoved ? 2 * Costs.estimateTransfer(input.rowCount(), input.getRowBytes()) : 0);
+        Subplan restricted = input;
+        for (KeyPair key : condition.getPartitionKeys()) {
+            if (!key.nullsEqual()) {
+                restricted = isBuild
+                        ? KeyRange.restrictInput(restricted, key.build(), key.probe(), laterWork)
+                        : KeyRange.restrictInput(restricted, key.probe(), key.build(), laterWork);
+            }
+        }
+        return restricted;
     }
 
     private List<ColumnReference> selectColumns(

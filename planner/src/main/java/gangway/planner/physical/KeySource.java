@@ -1,6 +1,7 @@
 package gangway.planner.physical;
 
 import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.planner.cost.Costs;
@@ -17,6 +18,7 @@ import java.util.function.ToDoubleFunction;
  * @param rows gives the query, whose columns are the fields of {@code input}
  * @param work of one more evaluation
  * @param scanCount the number of inputs that the query reads
+ * @param maySelectPeriod whether the query may be restricted to the same period as the rows that it restricts
  * @param valueCounts the number of values of a field in {@code input}
  * @param domainSizes the number of values from which a field draws
  */
@@ -26,6 +28,7 @@ record KeySource(
         double rowCount,
         double work,
         int scanCount,
+        boolean maySelectPeriod,
         ToDoubleFunction<ColumnReference> valueCounts,
         ToDoubleFunction<ColumnReference> domainSizes) {
     static KeySource fromScan(GraphInput input, ScanEstimate scan) {
@@ -35,6 +38,7 @@ record KeySource(
                 scan.bound().rowCount(),
                 scan.bound().work(),
                 1,
+                scan.maySelectPeriod(),
                 scan::countValues,
                 field -> scan.estimateStoredValues(field).distinctCount());
     }
@@ -59,14 +63,13 @@ record KeySource(
                                 + Costs.estimateHashJoin(0, countKeys(field), keyBytes));
     }
 
-    /** Returns the rows of {@code target} whose {@code targetField} occurs in {@code field}. */
-    QueryNode addSemiJoin(
-            ColumnReference field, QueryNode target, ColumnReference targetField, ColumnAllocator allocator) {
+    /** Returns the rows of {@code target} whose {@code targetValue} is the {@code value} of a row of the query. */
+    QueryNode addSemiJoin(Expression value, QueryNode target, Expression targetValue, ColumnAllocator allocator) {
         // The target may hold a copy of the query, so a union of one branch gives the key a new id.
-        ColumnReference key = allocator.createColumn(field.type());
-        QueryNode keys = new QueryNode.Union(List.of(rows.get()), List.of(key), List.of(List.of(field)));
+        ColumnReference key = allocator.createColumn(value.type());
+        QueryNode keys = new QueryNode.Union(List.of(rows.get()), List.of(key), List.of(List.of(value)));
         return new QueryNode.Join(
-                QueryNode.Join.Kind.SEMI, target, keys, new Comparison(ComparisonOperator.EQUAL, targetField, key));
+                QueryNode.Join.Kind.SEMI, target, keys, new Comparison(ComparisonOperator.EQUAL, targetValue, key));
     }
 
     /** Returns whether {@link #addSemiJoin} created {@code node}. Transferring keys to or from it in turn might never end. */

@@ -41,6 +41,7 @@ final class PlanContext {
     private final ColumnAllocator allocator;
     private final List<BoundScan> scans = new ArrayList<>();
     private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
+    private final Map<Expression, KeyRange> keyRangesByColumn = new HashMap<>();
     private final List<StageTemplate> stages = new ArrayList<>();
     private final List<PlanTemplate.PinnedValue> pinnedValues = new ArrayList<>();
 
@@ -172,6 +173,16 @@ final class PlanContext {
     /** Returns whether {@code column} is the old value of {@code storedColumnId} in the rows that are being updated. */
     boolean isUnmodified(Expression column, int storedColumnId) {
         return Objects.equals(columnIdsOfModifiedRows.get(column), storedColumnId);
+    }
+
+    void addKeyRange(ColumnReference column, KeyRange range) {
+        keyRangesByColumn.put(column, range);
+    }
+
+    /** Returns null unless {@code key} is an integer or text column of a sharded table. */
+    @Nullable
+    KeyRange findKeyRange(Expression key) {
+        return keyRangesByColumn.get(key);
     }
 
     /** Returns the id of the added stage. */

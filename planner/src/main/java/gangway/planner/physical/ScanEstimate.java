@@ -1,6 +1,7 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
@@ -70,9 +71,16 @@ record ScanEstimate(QueryNode.Scan scan, BoundScan bound, PlanContext context) {
     }
 
     /** Returns the rows that have one of {@code keyFraction} of all keys. The filter may select those very rows, as a date does. */
-    double countMatches(double keyFraction) {
-        return Math.min(
+    double countMatches(double keyFraction, boolean mayShareFilter) {
+        double maxCount = Math.min(
                 bound.rowCount(), keyFraction * context.getRowCount(getTable().id()));
+        return mayShareFilter ? maxCount : Math.sqrt(maxCount * keyFraction * bound.rowCount());
+    }
+
+    /** Returns whether a date, a number or an id is restricted. */
+    boolean maySelectPeriod() {
+        return bound.domains().stream()
+                .anyMatch(domain -> domain.column().type().getRepresentation() != TypeKind.Representation.TEXT);
     }
 
     TableDefinition getTable() {

@@ -1,7 +1,6 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
@@ -9,23 +8,32 @@ import com.google.common.graph.MutableGraph;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.expression.function.RowFailures;
 import gangway.plan.node.JoinType;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinGraphBuilder.GraphInput;
+import gangway.sql.algebra.Nullability;
+import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restricts the scans below an input of a join graph to the keys of a selective input, where no runtime filter can: before an
@@ -45,14 +53,17 @@ final class SemiJoinReducer {
     /** Each of those operators does this much more work for a text key. */
     private static final double TEXT_FACTOR = 2;
 
+    /** A stored source needs two more stages, and the restricted input can no longer run beside it. */
+    private static final double STORED_SOURCE_WORK = 4 * Costs.STAGE_WORK;
     /** Bounds the size of the plan, because each use of a source repeats its scans. */
     private static final int MAX_SOURCE_SCAN_COUNT = 4;
 
     private final PlanContext context;
     private final List<Expression> graphConjuncts;
     private final Function<GraphInput, List<Expression>> ownConjuncts;
-    private final IdentityHashMap<GraphInput, ScanEstimate> scansByInput = new IdentityHashMap<>();
+    private final IdentityHashMap<QueryNode, @Nullable ScanEstimate> scansByNode = new IdentityHashMap<>();
     private final List<KeySource> sources = new ArrayList<>();
+    private final IdentityHashMap<GraphInput, List<KeyPair>> computedKeysByInput = new IdentityHashMap<>();
     private final IdentityHashMap<GraphInput, Map<Integer, BitSet>> equalSlotsByInput = new IdentityHashMap<>();
 
     /**
@@ -70,9 +81,8 @@ final class SemiJoinReducer {
     /** Adds the scans among {@code inputs} as sources. */
     void addScans(List<GraphInput> inputs) {
         for (GraphInput input : inputs) {
-            ScanEstimate scan = ScanEstimate.findEstimate(input.node(), context);
+            ScanEstimate scan = findScan(input.node());
             if (scan != null) {
-                scansByInput.put(input, scan);
                 sources.add(KeySource.fromScan(input, scan));
             }
         }
@@ -98,8 +108,9 @@ final class SemiJoinReducer {
                 input,
                 storedRows,
                 plan.rowCount(),
-                Costs.STAGE_WORK + 4 * Costs.estimateTransfer(plan.rowCount(), plan.getRowBytes()),
+                STORED_SOURCE_WORK + 4 * Costs.estimateTransfer(plan.rowCount(), plan.getRowBytes()),
                 1,
+                /* maySelectPeriod= */ true,
                 field -> context.estimateValues(planned.resolveFields(field)).distinctCount(),
                 field -> context.estimateValues(planned.resolveFields(field)).domainSize()));
         restrictSources();
@@ -115,13 +126,68 @@ final class SemiJoinReducer {
                 .flatMap(source -> findKeys(source, input).stream())
                 .toList();
         // The small side of an inner join is broadcast, and then filters the scan by itself.
-        return reduceNode(input.node(), keys, joinType == JoinType.INNER ? 0 : JOINED_ROW_WORK, !joinType.hasMark());
+        return reduceNode(
+                dropNullKeys(input), keys, joinType == JoinType.INNER ? 0 : JOINED_ROW_WORK, !joinType.hasMark());
     }
 
-    /** The equality of a node's {@code field} with the {@code sourceField} of {@code source}. */
-    private record Key(ColumnReference field, KeySource source, ColumnReference sourceField) {
+    /** Makes a scan skip the rows whose key is NULL if they are many, as in a reference to the entry that a posting reverses. */
+    private QueryNode dropNullKeys(GraphInput input) {
+        QueryNode node = input.node();
+        Set<Integer> slots =
+                equalSlotsByInput.computeIfAbsent(input, this::findEqualSlots).keySet();
+        ScanEstimate scan = slots.isEmpty() || node instanceof QueryNode.Extend ? null : findScan(node);
+        if (scan == null) {
+            return node;
+        }
+        List<Expression> conjuncts = new ArrayList<>(QueryNodes.getExpressions(node));
+        BitSet testedIds = QueryNodes.getColumnIds(conjuncts);
+        int ownCount = conjuncts.size();
+        for (int slot : slots) {
+            ColumnReference field = input.getField(slot);
+            if (!testedIds.get(field.index())
+                    && scan.estimateStoredValues(field).nullFraction() > JoinAssembler.MAX_NULL_KEY_FRACTION) {
+                conjuncts.add(new Expression.Not(new Expression.IsNull(field)));
+            }
+        }
+        return conjuncts.size() == ownCount ? node : QueryNodes.addFilter(scan.scan(), conjuncts);
+    }
+
+    /** Estimates an unplanned join of a fact table with its dimensions: the largest table, times the least fraction that a scan selects. */
+    private double estimateJoinedRows(QueryNode node) {
+        double maxRowCount = 1;
+        double minFraction = 1;
+        Deque<QueryNode> pending = new ArrayDeque<>(List.of(node));
+        while (!pending.isEmpty()) {
+            QueryNode next = pending.pop();
+            ScanEstimate scan = findScan(next);
+            if (scan == null) {
+                pending.addAll(QueryNodes.getInputs(next));
+            } else {
+                double rowCount =
+                        Math.max(1, context.getRowCount(scan.getTable().id()));
+                maxRowCount = Math.max(maxRowCount, rowCount);
+                minFraction = Math.min(minFraction, scan.bound().rowCount() / rowCount);
+            }
+        }
+        return Cardinality.clampRowCount(maxRowCount * minFraction);
+    }
+
+    private @Nullable ScanEstimate findScan(QueryNode node) {
+        return scansByNode.computeIfAbsent(node, _ -> ScanEstimate.findEstimate(node, context));
+    }
+
+    /**
+     * The equality of a node's {@code field} with the {@code sourceField} of {@code source}.
+     *
+     * @param functions what is compared: an expression of one column for {@code field} on the probe side, and likewise for the source
+     */
+    private record Key(ColumnReference field, KeySource source, ColumnReference sourceField, KeyPair functions) {
+        boolean isComputed() {
+            return !(Locality.stripCasts(functions.probe()) instanceof ColumnReference);
+        }
+
         double countMatches(ScanEstimate scan) {
-            return scan.countMatches(source.estimateKeyFraction(sourceField, scan, field));
+            return scan.countMatches(source.estimateKeyFraction(sourceField, scan, field), source.maySelectPeriod());
         }
 
         double estimateWork(ScanEstimate scan) {
@@ -131,18 +197,23 @@ final class SemiJoinReducer {
         double estimateSavedWork(ScanEstimate scan, double rowWork) {
             double rowCount = scan.bound().rowCount();
             double factor = field.type().getRepresentation() == TypeKind.Representation.TEXT ? TEXT_FACTOR : 1;
-            return factor * (rowWork * (rowCount - countMatches(scan)) - TESTED_ROW_WORK * rowCount)
+            double testWork = isComputed() ? JOINED_ROW_WORK : TESTED_ROW_WORK;
+            return factor * (rowWork * (rowCount - countMatches(scan)) - testWork * rowCount)
                     - estimateWork(scan)
-                    - Costs.STAGE_WORK;
+                    - Costs.STAGE_WORK * source.scanCount();
         }
 
         QueryNode addSemiJoin(QueryNode node, PlanContext context) {
-            return source.addSemiJoin(sourceField, node, field, context.getAllocator());
+            return source.addSemiJoin(
+                    Predicates.substituteColumns(functions.build(), _ -> sourceField),
+                    node,
+                    Predicates.substituteColumns(functions.probe(), _ -> field),
+                    context.getAllocator());
         }
     }
 
     private KeySource restrictSource(KeySource target, KeySource source) {
-        ScanEstimate scan = scansByInput.get(target.input());
+        ScanEstimate scan = findScan(target.input().node());
         if (scan == null) {
             return target;
         }
@@ -156,6 +227,7 @@ final class SemiJoinReducer {
                         Cardinality.clampRowCount(key.countMatches(scan)),
                         target.work() * (1 + key.countMatches(scan) / target.rowCount()) / 2 + key.estimateWork(scan),
                         target.scanCount() + source.scanCount(),
+                        target.maySelectPeriod() || source.maySelectPeriod(),
                         target.valueCounts(),
                         target.domainSizes()))
                 .orElse(target);
@@ -168,14 +240,48 @@ final class SemiJoinReducer {
         }
         for (Map.Entry<Integer, BitSet> entry :
                 equalSlotsByInput.computeIfAbsent(target, this::findEqualSlots).entrySet()) {
-            source.input().getSlots().stream()
-                    .filter(entry.getValue()::get)
-                    .forEach(slot -> keys.add(new Key(
-                            target.getField(entry.getKey()),
-                            source,
-                            source.input().getField(slot))));
+            ColumnReference field = target.getField(entry.getKey());
+            for (ColumnReference sourceField : source.input().selectFields(entry.getValue())) {
+                keys.add(new Key(field, source, sourceField, new KeyPair(field, sourceField, false)));
+            }
+        }
+        for (KeyPair pair : computedKeysByInput.computeIfAbsent(target, this::findComputedKeys)) {
+            int sourceSlot = findOnlySlot(pair.build());
+            if (source.input().getSlots().get(sourceSlot)) {
+                keys.add(new Key(
+                        target.getField(findOnlySlot(pair.probe())),
+                        source,
+                        source.input().getField(sourceSlot),
+                        pair));
+            }
         }
         return keys;
+    }
+
+    /** Returns equalities such as {@code upper(a.code) = upper(b.code)}, with {@code input} on the probe side. */
+    private List<KeyPair> findComputedKeys(GraphInput input) {
+        List<KeyPair> pairs = new ArrayList<>();
+        for (Expression conjunct : Iterables.concat(graphConjuncts, ownConjuncts.apply(input))) {
+            KeyPair pair = KeyPair.fromConjunct(conjunct);
+            if (pair != null
+                    && !(pair.probe() instanceof ColumnReference && pair.build() instanceof ColumnReference)
+                    && pair.probe().type().getRepresentation() == TypeKind.Representation.TEXT
+                    && Stream.of(pair.probe(), pair.build())
+                            .allMatch(side -> findOnlySlot(side) >= 0
+                                    && !RowFailures.canFail(side)
+                                    && Nullability.rejectsNulls(conjunct, Expressions.getColumnIndexes(side)))) {
+                Stream.of(pair, pair.swapSides())
+                        .filter(ordered -> input.getSlots().get(findOnlySlot(ordered.probe())))
+                        .forEach(pairs::add);
+            }
+        }
+        return pairs;
+    }
+
+    /** Returns -1 unless {@code expression} reads exactly one slot. */
+    private static int findOnlySlot(Expression expression) {
+        BitSet slots = Expressions.getColumnIndexes(expression);
+        return slots.cardinality() == 1 ? slots.nextSetBit(0) : -1;
     }
 
     /** Returns, for the slots of {@code input}, the slots that equal each in every row that affects the result. */
@@ -209,9 +315,12 @@ final class SemiJoinReducer {
                 || !QueryNodes.isDeterministic(node)) {
             return node;
         }
-        ScanEstimate scan = node instanceof QueryNode.Extend ? null : ScanEstimate.findEstimate(node, context);
+        ScanEstimate scan = node instanceof QueryNode.Extend ? null : findScan(node);
         if (scan != null) {
-            boolean staysInPlace = scan.isPartitionedBy(Lists.transform(keys, Key::field));
+            boolean staysInPlace = scan.isPartitionedBy(keys.stream()
+                    .filter(key -> !key.isComputed())
+                    .map(Key::field)
+                    .toList());
             if (hasRuntimeFilter && staysInPlace) {
                 return node;
             }
@@ -246,21 +355,28 @@ final class SemiJoinReducer {
                         rowWork + SORTED_ROW_WORK,
                         hasRuntimeFilter);
             case QueryNode.Join join
-            when join.kind() == QueryNode.Join.Kind.INNER ->
-                reduceInputs(node, keys, rowWork, /* hasRuntimeFilter= */ false);
-            case QueryNode.Join join
             when join.kind() != QueryNode.Join.Kind.FULL ->
                 new QueryNode.Join(
                         join.kind(),
-                        reduceNode(
-                                join.left(),
-                                mapKeys(keys, Map.of(), join.left()),
-                                rowWork,
-                                /* hasRuntimeFilter= */ false),
-                        join.right(),
+                        reduceJoinInput(join, join.left(), keys, rowWork),
+                        join.kind() == QueryNode.Join.Kind.INNER
+                                ? reduceJoinInput(join, join.right(), keys, rowWork)
+                                : join.right(),
                         join.condition());
             default -> node;
         };
+    }
+
+    /** A row of a dimension saves the work of all rows that it joins. */
+    private QueryNode reduceJoinInput(QueryNode.Join join, QueryNode input, List<Key> keys, double rowWork) {
+        List<Key> inputKeys = mapKeys(keys, Map.of(), input);
+        return inputKeys.isEmpty()
+                ? input
+                : reduceNode(
+                        input,
+                        inputKeys,
+                        rowWork * estimateJoinedRows(join) / estimateJoinedRows(input),
+                        /* hasRuntimeFilter= */ false);
     }
 
     private QueryNode reduceInputs(QueryNode node, List<Key> keys, double rowWork, boolean hasRuntimeFilter) {
@@ -278,7 +394,7 @@ final class SemiJoinReducer {
         for (Key key : keys) {
             if (valuesByColumn.getOrDefault(key.field, key.field) instanceof ColumnReference field
                     && inputIds.get(field.index())) {
-                mapped.add(new Key(field, key.source, key.sourceField));
+                mapped.add(new Key(field, key.source, key.sourceField, key.functions));
             }
         }
         return mapped;

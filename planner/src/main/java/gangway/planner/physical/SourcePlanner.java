@@ -7,6 +7,7 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
@@ -23,6 +24,7 @@ import gangway.planner.template.BoundScan;
 import gangway.planner.template.ScanTemplate;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -80,7 +82,24 @@ final class SourcePlanner {
                 new Subplan(context, node, columns, deriveLocality(bound, columns), bound.rowCount(), bound.work()),
                 fields);
         planned.plan().restrictEstimates(planned.resolveFields(predicate));
+        for (int index = 0; index < fields.size(); index++) {
+            ColumnReference field = fields.get(index);
+            if (KeyRange.isIdType(field.type().kind())
+                    && !table.isReplicated()
+                    && !template.readsRowId()
+                    && !FunctionRegistry.isVolatile(predicate)) {
+                context.addKeyRange(
+                        columns.get(index), new KeyRange(bound, index, () -> planColumn(scan, field, conjuncts)));
+            }
+        }
         return planned;
+    }
+
+    private Subplan planColumn(QueryNode.Scan scan, ColumnReference field, List<Expression> conjuncts) {
+        BitSet fieldIds = QueryNodes.getColumnIds(conjuncts);
+        fieldIds.set(field.index());
+        PlannedRel planned = planScan(scan, fieldIds, conjuncts);
+        return planned.plan().addProjection(List.of(planned.resolveFields(field)));
     }
 
     Subplan planValues(List<ColumnReference> fields, List<List<Expression>> rows) {
