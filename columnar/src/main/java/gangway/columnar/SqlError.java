@@ -1,5 +1,6 @@
 package gangway.columnar;
 
+import com.google.common.base.Ascii;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,15 @@ public record SqlError(
         @Nullable String context,
         int position) {
 
-    public SqlError(SqlState state, String message) {
+    /** A message may quote a value of any size, and is copied to logs and to the managers. */
+private static final int MAX_TEXT_LENGTH = 16 << 10;
+
+public SqlError {
+message = Ascii.truncate(message, MAX_TEXT_LENGTH, "...");
+detail = detail == null ? null : Ascii.truncate(detail, MAX_TEXT_LENGTH, "...");
+}
+
+public SqlError(SqlState state, String message) {
         this(state, message, null, null, null, 0);
     }
 

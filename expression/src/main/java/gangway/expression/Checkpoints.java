@@ -33,7 +33,12 @@ public final class Checkpoints {
         return 0;
     }
 
-    public static void passCheckpoint() {
+    /** Counts memory that planning is about to use, or throws SQLSTATE 53200. */
+public static void reserveMemory(long byteCount) {
+if (CONTEXT.isBound()) { CONTEXT.get().reserveMemory(byteCount); }
+}
+
+public static void passCheckpoint() {
         if (CONTEXT.isBound()) {
             CONTEXT.get().checkpoint();
         }

@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans queries and writes, and caches the work that executions can share. Thread-safe. */
 public final class Planner implements AutoCloseable {
-    /** The total length of the cached keys. The size of a plan is roughly proportional to that of its statement. */
+    /** The total length of the cached keys. A statement that expands to more nodes than characters counts its nodes. */
     private static final int MAX_CACHED_CHARACTERS = 1 << 20;
 
     private static final int ENTRY_OVERHEAD_CHARACTERS = 256;
+private static final int MAX_UNWEIGHED_NODE_COUNT = 250;
 
     /** A statement with more literals is nearly always a bulk {@code INSERT}, whose key will not recur. */
     private static final int MAX_CACHED_LITERAL_COUNT = 2000;
@@ -37,7 +38,7 @@ public final class Planner implements AutoCloseable {
     private final LoadingCache<CacheKey, Variants<CachedStatement>> statements = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
             .<CacheKey, Variants<CachedStatement>>weigher(
-                    (key, _) -> ENTRY_OVERHEAD_CHARACTERS + key.normalizedSql.length())
+                    (key, variants) -> ENTRY_OVERHEAD_CHARACTERS + Math.max(key.normalizedSql.length(), variants.sumWeights(cached -> Math.max(0, cached.getAnalysis().nodeCount() - MAX_UNWEIGHED_NODE_COUNT))))
             .executor(Runnable::run)
             .build(_ -> new Variants<>());
 
@@ -65,8 +66,8 @@ public final class Planner implements AutoCloseable {
                     context.getSession(),
                     /* isCacheHit= */ false);
         }
-        return statements
-                .get(key)
+        Variants<CachedStatement> variants = statements.get(key);
+return variants
                 .findOrCreate(
                         pool,
                         context,
@@ -75,8 +76,11 @@ public final class Planner implements AutoCloseable {
                                 ? new PreparedQuery(cached, normalized, context.getSession(), /* isCacheHit= */ true)
                                 : null,
                         () -> analyzeStatement(sql, normalized, key, relations, context),
-                        created ->
-                                new PreparedQuery(created, normalized, context.getSession(), /* isCacheHit= */ false));
+                        created -> {
+// A replacement makes the cache weigh the entry again.
+statements.asMap().replace(key, variants, variants);
+return new PreparedQuery(created, normalized, context.getSession(), /* isCacheHit= */ false);
+});
     }
 
     /** Plans the insertion of a stream of batches, which have every column of {@code table}. */

@@ -1,5 +1,6 @@
 package gangway.planner;
 
+import java.util.function.ToIntFunction;
 import gangway.expression.EvaluationContext;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +63,11 @@ final class Variants<T> {
         }
     }
 
-    private T createVariant(Creation current, Supplier<T> creator) {
+    int sumWeights(ToIntFunction<T> weigher) {
+return variants.stream().mapToInt(weigher).sum();
+}
+
+private T createVariant(Creation current, Supplier<T> creator) {
         try {
             T created = creator.get();
             variants = Stream.concat(Stream.of(created), variants.stream())

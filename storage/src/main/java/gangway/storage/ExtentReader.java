@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.LargeValues;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
@@ -108,6 +109,7 @@ final class ExtentReader {
     }
 
     private byte[] reserveBytes(int length) {
+LargeValues.announceSize(length);
         return Buffers.ensureCapacity(bytes, length + Math.max(BitStreamLoops.PADDING_BYTES, CopyLoops.PADDING_BYTES));
     }
 

@@ -68,7 +68,8 @@ class NoisyNeighborTest {
                         200_000 * TABLE_SCALE),
                 createTable("documents", "repeat(md5(i::text), 625) AS body", 10_000 * TABLE_SCALE),
                 "CREATE TABLE long_documents AS SELECT id, repeat(body, 10) AS body FROM documents WHERE id % 10 = 1",
-                "CREATE TABLE inserted (id bigint, group_id int, reference text)",
+                "CREATE TABLE attachments DISTRIBUTED BY (id) AS SELECT id, repeat(body, %s) AS body FROM documents WHERE id < 5".formatted((int) (1000 * TABLE_SCALE)),
+"CREATE TABLE inserted (id bigint, group_id int, reference text)",
                 "CREATE TEAM " + NoisyTeam.NAME,
                 "GRANT INSERT ON inserted TO " + NoisyTeam.NAME);
         try (Connection connection = cluster.openConnection(0, "quiet")) {
@@ -121,7 +122,7 @@ class NoisyNeighborTest {
             System.out.printf(
                     "overload \"%s\": longest query %s ms, noisy clients %s%n",
                     overload, maxLatency.get().toMillis(), sqlStates);
-            assertThat(sqlStates.elementSet()).isSubsetOf("00000", "53100", "53200", "54000", "54001");
+            assertThat(sqlStates.elementSet()).isSubsetOf("00000", "22P02", "53100", "53200", "54000", "54001");
             assertThat(cluster.sendHttp(0, "quiet", "GET", resultPath, "").body())
                     .contains("[[100000]]");
             assertThat(cluster.readClusterFile().nodes())

@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import gangway.columnar.SqlState;
+import gangway.columnar.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -39,6 +41,7 @@ final class TicketClient {
     private static final int MAX_SQL_LENGTH = 8192;
 
     private static final int MAX_PARAMETER_LENGTH = 256;
+private static final int MAX_REQUEST_BYTES = 4 << 20;
 
     /** A query or write with a ticket. If its relations change while it is queued, it is bound again under that ticket. */
     record SubmittedQuery(QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
@@ -70,7 +73,10 @@ final class TicketClient {
                 prepared.getParameterTypes(),
                 invocation.parameters(),
                 prepared.findWriteTarget() != null);
-        AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
+        if (request.estimateBytes() > MAX_REQUEST_BYTES) {
+throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a read with a request id has %s bytes of text and parameters, but the limit is %s bytes".formatted(request.estimateBytes(), MAX_REQUEST_BYTES), "Send it without gangway.request_id.");
+}
+AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
         return new SubmittedQuery(
                 submitSpecification(specifyQuery(
                         request,

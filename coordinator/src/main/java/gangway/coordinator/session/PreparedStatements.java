@@ -45,7 +45,7 @@ public final class PreparedStatements {
         try {
             PreparedStatement statement = preparer.apply(allocation);
             if (!name.isEmpty() || statement.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
-                allocation.resize(estimateRetainedBytes(statement));
+                allocation.resize(estimateRetainedBytes(statement) + memory.getStatementBytes());
             }
             statementsByName.put(name, new Entry(statement, allocation, preparer));
         } catch (RuntimeException | Error failure) {

@@ -88,7 +88,12 @@ public final class SessionMemory implements AutoCloseable {
         statementAllocations.add(openAllocation().resize(byteCount));
     }
 
-    void releaseStatement() {
+    /** Returns what {@link #reserveForStatement} has counted for the current statement, which its plan may retain. */
+public long getStatementBytes() {
+return statementAllocations.stream().mapToLong(allocation -> allocation.reservedBytes).sum();
+}
+
+void releaseStatement() {
         for (Allocation allocation; (allocation = statementAllocations.poll()) != null; ) {
             allocation.close();
         }

@@ -30,7 +30,11 @@ public final class ColumnAllocator {
         return new Definition<>(createColumn(value.type()), value);
     }
 
-    public int createSharedId() {
+    public int getIdCount() {
+return nextId;
+}
+
+public int createSharedId() {
         return nextId++;
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes the types of {@code $1} to {@code $n}, which are the parameters with index 0 to n - 1
  * @param literals the sources of the parameters from index n
  * @param readRelations the relations for which the statement needs the {@code SELECT} privilege
+ * @param nodeCount the size after the expansion of views, {@code WITH} items and asterisks
  */
 public record AnalyzedStatement(
         QueryNode tree,
@@ -33,7 +34,11 @@ public record AnalyzedStatement(
         List<DataType> parameterTypes,
         LiteralBindings literals,
         List<Relation> readRelations,
-        @Nullable Write write) {
+        int nodeCount, @Nullable Write write) {
+/** An estimate of the heap for each node, with its copies in a plan. */
+public static final long BYTES_PER_NODE = 100;
+
+
 
     /**
      * The target of a write.
@@ -59,6 +64,6 @@ public record AnalyzedStatement(
                                         && Literals.isUnknown(literal)
                                 ? new Constant(Evaluator.evaluateConstant(node, context), type)
                                 : node));
-        return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, write);
+        return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, nodeCount, write);
     }
 }

@@ -120,7 +120,7 @@ public final class Analyzer {
                         .toList(),
                 parameters.getClientTypes(),
                 parameters.getLiteralBindings(),
-                List.copyOf(context.readRelations),
+                List.copyOf(context.readRelations), context.getNodeCount(),
                 write);
     }
 }
