@@ -18,14 +18,14 @@ public record SqlError(
         int position) {
 
     /** A message may quote a value of any size, and is copied to logs and to the managers. */
-private static final int MAX_TEXT_LENGTH = 16 << 10;
+    private static final int MAX_TEXT_LENGTH = 16 << 10;
 
-public SqlError {
-message = Ascii.truncate(message, MAX_TEXT_LENGTH, "...");
-detail = detail == null ? null : Ascii.truncate(detail, MAX_TEXT_LENGTH, "...");
-}
+    public SqlError {
+        message = Ascii.truncate(message, MAX_TEXT_LENGTH, "...");
+        detail = detail == null ? null : Ascii.truncate(detail, MAX_TEXT_LENGTH, "...");
+    }
 
-public SqlError(SqlState state, String message) {
+    public SqlError(SqlState state, String message) {
         this(state, message, null, null, null, 0);
     }
 

@@ -34,11 +34,13 @@ public final class Checkpoints {
     }
 
     /** Counts memory that planning is about to use, or throws SQLSTATE 53200. */
-public static void reserveMemory(long byteCount) {
-if (CONTEXT.isBound()) { CONTEXT.get().reserveMemory(byteCount); }
-}
+    public static void reserveMemory(long byteCount) {
+        if (CONTEXT.isBound()) {
+            CONTEXT.get().reserveMemory(byteCount);
+        }
+    }
 
-public static void passCheckpoint() {
+    public static void passCheckpoint() {
         if (CONTEXT.isBound()) {
             CONTEXT.get().checkpoint();
         }

@@ -23,7 +23,7 @@ public final class Planner implements AutoCloseable {
     private static final int MAX_CACHED_CHARACTERS = 1 << 20;
 
     private static final int ENTRY_OVERHEAD_CHARACTERS = 256;
-private static final int MAX_UNWEIGHED_NODE_COUNT = 250;
+    private static final int MAX_UNWEIGHED_NODE_COUNT = 250;
 
     /** A statement with more literals is nearly always a bulk {@code INSERT}, whose key will not recur. */
     private static final int MAX_CACHED_LITERAL_COUNT = 2000;
@@ -37,8 +37,11 @@ private static final int MAX_UNWEIGHED_NODE_COUNT = 250;
     private final PlanningPool pool = new PlanningPool();
     private final LoadingCache<CacheKey, Variants<CachedStatement>> statements = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
-            .<CacheKey, Variants<CachedStatement>>weigher(
-                    (key, variants) -> ENTRY_OVERHEAD_CHARACTERS + Math.max(key.normalizedSql.length(), variants.sumWeights(cached -> Math.max(0, cached.getAnalysis().nodeCount() - MAX_UNWEIGHED_NODE_COUNT))))
+            .<CacheKey, Variants<CachedStatement>>weigher((key, variants) -> ENTRY_OVERHEAD_CHARACTERS
+                    + Math.max(
+                            key.normalizedSql.length(),
+                            variants.sumWeights(cached ->
+                                    Math.max(0, cached.getAnalysis().nodeCount() - MAX_UNWEIGHED_NODE_COUNT))))
             .executor(Runnable::run)
             .build(_ -> new Variants<>());
 
@@ -67,20 +70,18 @@ private static final int MAX_UNWEIGHED_NODE_COUNT = 250;
                     /* isCacheHit= */ false);
         }
         Variants<CachedStatement> variants = statements.get(key);
-return variants
-                .findOrCreate(
-                        pool,
-                        context,
-                        cached -> cached.getAnalysis().literals().matchesStatement(normalized)
-                                        && cached.isCurrent(relations)
-                                ? new PreparedQuery(cached, normalized, context.getSession(), /* isCacheHit= */ true)
-                                : null,
-                        () -> analyzeStatement(sql, normalized, key, relations, context),
-                        created -> {
-// A replacement makes the cache weigh the entry again.
-statements.asMap().replace(key, variants, variants);
-return new PreparedQuery(created, normalized, context.getSession(), /* isCacheHit= */ false);
-});
+        return variants.findOrCreate(
+                pool,
+                context,
+                cached -> cached.getAnalysis().literals().matchesStatement(normalized) && cached.isCurrent(relations)
+                        ? new PreparedQuery(cached, normalized, context.getSession(), /* isCacheHit= */ true)
+                        : null,
+                () -> analyzeStatement(sql, normalized, key, relations, context),
+                created -> {
+                    // A replacement makes the cache weigh the entry again.
+                    statements.asMap().replace(key, variants, variants);
+                    return new PreparedQuery(created, normalized, context.getSession(), /* isCacheHit= */ false);
+                });
     }
 
     /** Plans the insertion of a stream of batches, which have every column of {@code table}. */

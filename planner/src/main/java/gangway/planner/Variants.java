@@ -1,12 +1,12 @@
 package gangway.planner;
 
-import java.util.function.ToIntFunction;
 import gangway.expression.EvaluationContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +64,10 @@ final class Variants<T> {
     }
 
     int sumWeights(ToIntFunction<T> weigher) {
-return variants.stream().mapToInt(weigher).sum();
-}
+        return variants.stream().mapToInt(weigher).sum();
+    }
 
-private T createVariant(Creation current, Supplier<T> creator) {
+    private T createVariant(Creation current, Supplier<T> creator) {
         try {
             T created = creator.get();
             variants = Stream.concat(Stream.of(created), variants.stream())

@@ -1,10 +1,10 @@
 package gangway.storage;
 
-import gangway.columnar.LargeValues;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
+import gangway.columnar.LargeValues;
 import gangway.columnar.simd.BitStreamLoops;
 import gangway.columnar.simd.CopyLoops;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,7 @@ final class ExtentReader {
     }
 
     private byte[] reserveBytes(int length) {
-LargeValues.announceSize(length);
+        LargeValues.announceSize(length);
         return Buffers.ensureCapacity(bytes, length + Math.max(BitStreamLoops.PADDING_BYTES, CopyLoops.PADDING_BYTES));
     }
 

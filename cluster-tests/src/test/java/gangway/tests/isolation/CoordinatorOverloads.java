@@ -49,8 +49,12 @@ final class CoordinatorOverloads {
                 3,
                 (statement, _) -> openCursors(
                         statement, 1000, SELECT_IN_LIST.formatted("count(*)", joinItems(20_000, ",", "%s"))));
-        overloads.addClient("cursors with large constants", 1, (statement, _) -> openCursors(statement, 1000, "SELECT id FROM orders WHERE id < 20 AND reference < repeat('x', 3000000)"));
-overloads.addDetached("retained results", 20, "TABLE shipments");
+        overloads.addClient(
+                "cursors with large constants",
+                1,
+                (statement, _) -> openCursors(
+                        statement, 1000, "SELECT id FROM orders WHERE id < 20 AND reference < repeat('x', 3000000)"));
+        overloads.addDetached("retained results", 20, "TABLE shipments");
         overloads.addClient(
                 "clients that do not read",
                 30,
@@ -103,13 +107,27 @@ overloads.addDetached("retained results", 20, "TABLE shipments");
                 15,
                 size -> "SELECT max(id) FROM " + "(SELECT id + id % 2 AS id FROM ".repeat(size) + "orders"
                         + ") t".repeat(size));
-        overloads.addClient("short statements with large plans", 5, (statement, clientIndex) -> repeatStatement(statement, 1000, "EXPLAIN WITH a AS (TABLE wide_rows UNION ALL TABLE wide_rows), b AS (TABLE a UNION ALL TABLE a) SELECT * FROM b t%s_" + clientIndex));
-overloads.addClient("exponential expansion", 5, (statement, clientIndex) -> repeatStatement(statement, 100, "SELECT " + "(".repeat(17) + "id" + " BETWEEN 1 AND 2)::int".repeat(17) + " FROM orders t%s_" + clientIndex + " WHERE id = 7"));
-overloads.addClient("large reads with request ids", 5, (statement, clientIndex) -> {
-statement.execute("SET gangway.request_id = 'read %s'".formatted(clientIndex));
-statement.execute("SELECT count(*) FROM orders WHERE reference = '" + "x".repeat(20 << 20) + "'");
-});
-overloads.addSizedSql(
+        overloads.addClient(
+                "short statements with large plans",
+                5,
+                (statement, clientIndex) -> repeatStatement(
+                        statement,
+                        1000,
+                        "EXPLAIN WITH a AS (TABLE wide_rows UNION ALL TABLE wide_rows), b AS (TABLE a UNION ALL TABLE a) SELECT * FROM b t%s_"
+                                + clientIndex));
+        overloads.addClient(
+                "exponential expansion",
+                5,
+                (statement, clientIndex) -> repeatStatement(
+                        statement,
+                        100,
+                        "SELECT " + "(".repeat(17) + "id" + " BETWEEN 1 AND 2)::int".repeat(17) + " FROM orders t%s_"
+                                + clientIndex + " WHERE id = 7"));
+        overloads.addClient("large reads with request ids", 5, (statement, clientIndex) -> {
+            statement.execute("SET gangway.request_id = 'read %s'".formatted(clientIndex));
+            statement.execute("SELECT count(*) FROM orders WHERE reference = '" + "x".repeat(20 << 20) + "'");
+        });
+        overloads.addSizedSql(
                 "folding of large constants",
                 5,
                 20,

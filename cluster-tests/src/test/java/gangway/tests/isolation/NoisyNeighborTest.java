@@ -68,8 +68,9 @@ class NoisyNeighborTest {
                         200_000 * TABLE_SCALE),
                 createTable("documents", "repeat(md5(i::text), 625) AS body", 10_000 * TABLE_SCALE),
                 "CREATE TABLE long_documents AS SELECT id, repeat(body, 10) AS body FROM documents WHERE id % 10 = 1",
-                "CREATE TABLE attachments DISTRIBUTED BY (id) AS SELECT id, repeat(body, %s) AS body FROM documents WHERE id < 5".formatted((int) (1000 * TABLE_SCALE)),
-"CREATE TABLE inserted (id bigint, group_id int, reference text)",
+                "CREATE TABLE attachments DISTRIBUTED BY (id) AS SELECT id, repeat(body, %s) AS body FROM documents WHERE id < 5"
+                        .formatted((int) (1000 * TABLE_SCALE)),
+                "CREATE TABLE inserted (id bigint, group_id int, reference text)",
                 "CREATE TEAM " + NoisyTeam.NAME,
                 "GRANT INSERT ON inserted TO " + NoisyTeam.NAME);
         try (Connection connection = cluster.openConnection(0, "quiet")) {

@@ -117,9 +117,13 @@ final class WorkerOverloads {
                 5,
                 "SELECT max(length(s)) FROM (SELECT string_agg(reference, ',') OVER () AS s FROM orders) t");
         overloads.addSql("large stored values", 24, "SELECT max(md5(body)) FROM attachments");
-overloads.addSql("long keys", 10, "SELECT count(*) FROM (SELECT DISTINCT body || o.id FROM long_documents, orders o WHERE o.id < 5) t");
-overloads.addSql("large values in errors", 10, "SELECT repeat(reference, 300000)::integer FROM orders WHERE id = 7");
-overloads.addSql(
+        overloads.addSql(
+                "long keys",
+                10,
+                "SELECT count(*) FROM (SELECT DISTINCT body || o.id FROM long_documents, orders o WHERE o.id < 5) t");
+        overloads.addSql(
+                "large values in errors", 10, "SELECT repeat(reference, 300000)::integer FROM orders WHERE id = 7");
+        overloads.addSql(
                 "doubling recursion",
                 5,
                 "WITH RECURSIVE r AS (SELECT reference FROM orders WHERE id = 7 UNION ALL SELECT reference || reference FROM r) SELECT count(*) FROM r WHERE reference > ''");

@@ -1,7 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.columnar.SqlState;
-import gangway.columnar.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -9,6 +7,8 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -41,7 +41,7 @@ final class TicketClient {
     private static final int MAX_SQL_LENGTH = 8192;
 
     private static final int MAX_PARAMETER_LENGTH = 256;
-private static final int MAX_REQUEST_BYTES = 4 << 20;
+    private static final int MAX_REQUEST_BYTES = 4 << 20;
 
     /** A query or write with a ticket. If its relations change while it is queued, it is bound again under that ticket. */
     record SubmittedQuery(QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
@@ -74,9 +74,13 @@ private static final int MAX_REQUEST_BYTES = 4 << 20;
                 invocation.parameters(),
                 prepared.findWriteTarget() != null);
         if (request.estimateBytes() > MAX_REQUEST_BYTES) {
-throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a read with a request id has %s bytes of text and parameters, but the limit is %s bytes".formatted(request.estimateBytes(), MAX_REQUEST_BYTES), "Send it without gangway.request_id.");
-}
-AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a read with a request id has %s bytes of text and parameters, but the limit is %s bytes"
+                            .formatted(request.estimateBytes(), MAX_REQUEST_BYTES),
+                    "Send it without gangway.request_id.");
+        }
+        AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
         return new SubmittedQuery(
                 submitSpecification(specifyQuery(
                         request,

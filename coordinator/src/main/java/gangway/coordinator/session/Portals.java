@@ -60,7 +60,9 @@ public final class Portals {
         SessionMemory.Allocation allocation;
         try {
             // There is only one unnamed portal, and its parameters are counted for the statement.
-            allocation = name.isEmpty() ? null : memory.openAllocation().resize(portal.estimateRetainedBytes() + memory.getStatementBytes());
+            allocation = name.isEmpty()
+                    ? null
+                    : memory.openAllocation().resize(portal.estimateRetainedBytes() + memory.getStatementBytes());
         } catch (SqlException exception) {
             portal.close();
             throw exception;

@@ -89,11 +89,13 @@ public final class SessionMemory implements AutoCloseable {
     }
 
     /** Returns what {@link #reserveForStatement} has counted for the current statement, which its plan may retain. */
-public long getStatementBytes() {
-return statementAllocations.stream().mapToLong(allocation -> allocation.reservedBytes).sum();
-}
+    public long getStatementBytes() {
+        return statementAllocations.stream()
+                .mapToLong(allocation -> allocation.reservedBytes)
+                .sum();
+    }
 
-void releaseStatement() {
+    void releaseStatement() {
         for (Allocation allocation; (allocation = statementAllocations.poll()) != null; ) {
             allocation.close();
         }

@@ -31,10 +31,10 @@ public final class ColumnAllocator {
     }
 
     public int getIdCount() {
-return nextId;
-}
+        return nextId;
+    }
 
-public int createSharedId() {
+    public int createSharedId() {
         return nextId++;
     }
 }

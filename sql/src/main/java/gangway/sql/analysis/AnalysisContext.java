@@ -30,7 +30,7 @@ final class AnalysisContext {
 
     private static final int MAX_QUERY_COUNT = 10_000;
     private static final int MAX_QUERY_DEPTH = 200;
-private static final int RESERVATION_NODE_COUNT = 10_000;
+    private static final int RESERVATION_NODE_COUNT = 10_000;
 
     final ColumnAllocator allocator = new ColumnAllocator();
     final DependentJoins joins = new DependentJoins(allocator);
@@ -59,7 +59,7 @@ private static final int RESERVATION_NODE_COUNT = 10_000;
 
     private int expressionCount;
     private int reservedNodeCount;
-private int queryCount;
+    private int queryCount;
     private int queryDepth;
 
     AnalysisContext(
@@ -75,19 +75,19 @@ private int queryCount;
         Checkpoints.passCheckpoint();
         expressionCount += count;
         checkLimit(expressionCount, MAX_EXPRESSION_COUNT, "expressions");
-}
+    }
 
-private void reserveMemory() {
-if (getNodeCount() > reservedNodeCount + RESERVATION_NODE_COUNT) {
-Checkpoints.reserveMemory(AnalyzedStatement.BYTES_PER_NODE * (getNodeCount() - reservedNodeCount));
-reservedNodeCount = getNodeCount();
-}
-}
+    private void reserveMemory() {
+        if (getNodeCount() > reservedNodeCount + RESERVATION_NODE_COUNT) {
+            Checkpoints.reserveMemory(AnalyzedStatement.BYTES_PER_NODE * (getNodeCount() - reservedNodeCount));
+            reservedNodeCount = getNodeCount();
+        }
+    }
 
-/** A column takes about as much memory as two expressions. */
-int getNodeCount() {
-return expressionCount + 2 * allocator.getIdCount();
-}
+    /** A column takes about as much memory as two expressions. */
+    int getNodeCount() {
+        return expressionCount + 2 * allocator.getIdCount();
+    }
 
     /** Counts one more use of {@code values}. Nested repetition multiplies the size of the tree. */
     void countRepetition(List<Expression> values) {
@@ -108,7 +108,7 @@ return expressionCount + 2 * allocator.getIdCount();
         checkLimit(++queryDepth, MAX_QUERY_DEPTH, "levels of nested queries");
         AnalyzedQuery result = analysis.get();
         queryDepth--;
-reserveMemory();
+        reserveMemory();
         return result;
     }
 

@@ -34,11 +34,10 @@ public record AnalyzedStatement(
         List<DataType> parameterTypes,
         LiteralBindings literals,
         List<Relation> readRelations,
-        int nodeCount, @Nullable Write write) {
-/** An estimate of the heap for each node, with its copies in a plan. */
-public static final long BYTES_PER_NODE = 100;
-
-
+        int nodeCount,
+        @Nullable Write write) {
+    /** An estimate of the heap for each node, with its copies in a plan. */
+    public static final long BYTES_PER_NODE = 100;
 
     /**
      * The target of a write.
@@ -64,6 +63,7 @@ public static final long BYTES_PER_NODE = 100;
                                         && Literals.isUnknown(literal)
                                 ? new Constant(Evaluator.evaluateConstant(node, context), type)
                                 : node));
-        return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, nodeCount, write);
+        return new AnalyzedStatement(
+                boundTree, outputs, columns, parameterTypes, literals, readRelations, nodeCount, write);
     }
 }

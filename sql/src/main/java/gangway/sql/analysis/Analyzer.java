@@ -120,7 +120,8 @@ public final class Analyzer {
                         .toList(),
                 parameters.getClientTypes(),
                 parameters.getLiteralBindings(),
-                List.copyOf(context.readRelations), context.getNodeCount(),
+                List.copyOf(context.readRelations),
+                context.getNodeCount(),
                 write);
     }
 }

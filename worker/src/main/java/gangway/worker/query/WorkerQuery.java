@@ -1,6 +1,5 @@
 package gangway.worker.query;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +58,8 @@ import org.slf4j.LoggerFactory;
 /** One split of a grant on this worker: it runs the tasks phase by phase inside the grant's permits. Thread-safe. */
 final class WorkerQuery implements QueryContext, StreamLink {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerQuery.class);
-private static final int MAX_UNCOUNTED_PLAN_BYTES = 64 << 10;
-private static final long HEAP_BYTES_PER_PLAN_BYTE = 6;
+    private static final int MAX_UNCOUNTED_PLAN_BYTES = 64 << 10;
+    private static final long HEAP_BYTES_PER_PLAN_BYTE = 6;
 
     /** For how long an unreachable peer may hold a part of the send window. */
     private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMillis(200);
@@ -73,7 +73,7 @@ private static final long HEAP_BYTES_PER_PLAN_BYTE = 6;
     private final ThreadAccounting threads;
     private final Runnable onExited;
     private final Supplier<SharedPlan> plan;
-private final AtomicBoolean isPlanCounted = new AtomicBoolean();
+    private final AtomicBoolean isPlanCounted = new AtomicBoolean();
     private final Supplier<Set<Long>> scannedTableIds =
             Suppliers.memoize(() -> getPlan().findScannedTableIds());
     private final QueryExchanges exchanges;
@@ -359,10 +359,10 @@ private final AtomicBoolean isPlanCounted = new AtomicBoolean();
 
     private void runDriver(TaskRunner task, DriverThread driver) {
         try {
-if (start.encodedPlan().length > MAX_UNCOUNTED_PLAN_BYTES && isPlanCounted.compareAndSet(false, true)) {
-memory.reserve(HEAP_BYTES_PER_PLAN_BYTE * start.encodedPlan().length);
-}
-task.runDriver(driver, report -> addTaskReport(task, report));
+            if (start.encodedPlan().length > MAX_UNCOUNTED_PLAN_BYTES && isPlanCounted.compareAndSet(false, true)) {
+                memory.reserve(HEAP_BYTES_PER_PLAN_BYTE * start.encodedPlan().length);
+            }
+            task.runDriver(driver, report -> addTaskReport(task, report));
         } catch (RuntimeException | Error exception) {
             failWithException(exception);
         }

@@ -3,6 +3,7 @@ package gangway.worker.scheduler;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,6 +18,14 @@ final class KernelThreads {
     private static final MethodHandle CLOCK_GETTIME =
             linkFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG));
     private static final MethodHandle NICE = linkFunction("nice", FunctionDescriptor.ofVoid(JAVA_INT));
+
+    static {
+        // The first call takes locks of the JDK. A carrier would deadlock there behind the thread that it has just
+        // unmounted.
+        try (Arena arena = Arena.ofConfined()) {
+            var _ = readCpuNanos(arena.allocate(TIMESPEC_BYTES, Long.BYTES));
+        }
+    }
 
     private KernelThreads() {}
 
