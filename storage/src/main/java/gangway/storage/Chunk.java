@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Chunk(
         Encoding encoding,
-        List<IntegerBlock> blocks,
+        BlockList blocks,
         List<Payload> payloads,
         @Nullable Dictionary dictionary,
         long minimum,
@@ -73,7 +73,16 @@ record Chunk(
             textBytes = Math.max(textBytes, payloads.get(blockIndex).extent().length() / blockRowCount);
         }
         return new Chunk(
-                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes, null, null);
+                encoding,
+                new BlockList(blocks),
+                payloads,
+                dictionary,
+                minimum,
+                maximum,
+                hasNulls,
+                Long.BYTES + textBytes,
+                null,
+                null);
     }
 
     Chunk withIndex(ValueIndex newIndex) {

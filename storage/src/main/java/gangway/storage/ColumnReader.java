@@ -14,7 +14,6 @@ import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +32,13 @@ final class ColumnReader {
     private @Nullable Object constantValue;
     private @Nullable RowGroup currentRowGroup;
     private @Nullable Chunk currentChunk;
-    private int lastBlockIndex;
+    private @Nullable IntegerBlock currentBlock;
+    private int currentBlockIndex;
     private int sequentialBlockCount;
 
     /** Keeps the JIT from removing the loads of {@link #getBlock}. */
     @SuppressWarnings("unused")
-    private int prefetchedBits;
+    private long prefetchedBits;
 
     private final IntegerBlockReader scales = new IntegerBlockReader();
     private final DecimalVector.Widener widener = new DecimalVector.Widener();
@@ -65,7 +65,7 @@ final class ColumnReader {
         if (!rowGroup.equals(currentRowGroup)) {
             currentChunk = rowGroup.findChunk(column.columnId());
             currentRowGroup = rowGroup;
-            lastBlockIndex = NO_BLOCK;
+            currentBlockIndex = NO_BLOCK;
             sequentialBlockCount = 0;
         }
         return currentChunk;
@@ -73,15 +73,15 @@ final class ColumnReader {
 
     /** Returns a block of the chunk that {@link #findChunk} returned last. */
     IntegerBlock getBlock(int blockIndex) {
-        List<IntegerBlock> blocks = requireNonNull(currentChunk).blocks();
-        if (blockIndex == lastBlockIndex + 1 && ++sequentialBlockCount == BLOCK_COUNT_BEFORE_PREFETCH) {
-            // The cache misses of this loop overlap, whereas each later call would wait for its own.
-            for (int index = blockIndex; index < blocks.size(); index++) {
-                prefetchedBits |= blocks.get(index).extent().length();
+        if (blockIndex != currentBlockIndex) {
+            BlockList blocks = requireNonNull(currentChunk).blocks();
+            if (blockIndex == currentBlockIndex + 1 && ++sequentialBlockCount == BLOCK_COUNT_BEFORE_PREFETCH) {
+                prefetchedBits = blocks.prefetchBlocks(blockIndex);
             }
+            currentBlockIndex = blockIndex;
+            currentBlock = blocks.get(blockIndex);
         }
-        lastBlockIndex = blockIndex;
-        return blocks.get(blockIndex);
+        return requireNonNull(currentBlock);
     }
 
     Vector readVector(RowRange range, RowSelection selection) {
@@ -95,8 +95,8 @@ final class ColumnReader {
             case FLOAT -> readDoubles(range, block, selection);
             case DECIMAL -> readDecimals(range, chunk, selection);
             case DICTIONARY -> readCodes(range, block, chunk.requireDictionary(), selection);
-            case TEXT -> payloads.readValues(range, chunk, selection);
-            case BOXED -> deserializeValues(payloads.readValues(range, chunk, selection), selection.getCount());
+            case TEXT -> payloads.readValues(range, chunk, block, selection);
+            case BOXED -> deserializeValues(payloads.readValues(range, chunk, block, selection), selection.getCount());
         };
     }
 
@@ -136,7 +136,7 @@ final class ColumnReader {
     }
 
     private DecimalVector readDecimals(RowRange range, Chunk chunk, RowSelection selection) {
-        LongVector values = readLongs(range, chunk.blocks().get(range.blockIndex()), selection);
+        LongVector values = readLongs(range, getBlock(range.blockIndex()), selection);
         IntegerBlock scaleBlock = requireNonNull(chunk.scales()).blocks().get(range.blockIndex());
         if (scaleBlock.minimum() == chunk.getCommonScale()) {
             return widener.widenLongs(values, chunk.getCommonScale(), selection.getCount());

@@ -21,8 +21,7 @@ final class PayloadReader {
     }
 
     /** Returns a vector whose values are contiguous from offset 0. */
-    TextVector readValues(RowRange range, Chunk chunk, RowSelection selection) {
-        IntegerBlock block = chunk.blocks().get(range.blockIndex());
+    TextVector readValues(RowRange range, Chunk chunk, IntegerBlock block, RowSelection selection) {
         Extent extent = chunk.payloads().get(range.blockIndex()).extent();
         int start = findStartOffset(range, block);
         offsets = Buffers.ensureCapacity(offsets, range.rowCount() + 1);
