@@ -156,12 +156,15 @@ public final class CopyWriter {
 
     private void writeQuoted(byte[] text, OutputBuffer output) {
         output.writeByte(options.quote);
-        for (byte value : text) {
-            if (value == options.quote || value == options.escape) {
+        int start = 0;
+        for (int offset = 0; offset < text.length; offset++) {
+            if (text[offset] == options.quote || text[offset] == options.escape) {
+                output.writeBytes(text, start, offset - start);
                 output.writeByte(options.escape);
+                start = offset;
             }
-            output.writeByte(value);
         }
+        output.writeBytes(text, start, text.length - start);
         output.writeByte(options.quote);
     }
 

@@ -8,6 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.engine.vector.Selections;
+import org.jspecify.annotations.Nullable;
 
 /** Sums floats in double precision. The state is the bits of the sum, starting from -0.0, the additive identity. */
 final class FloatSumAccumulator extends PrimitiveAccumulator {
@@ -39,6 +40,13 @@ final class FloatSumAccumulator extends PrimitiveAccumulator {
         boolean[] nulls = arguments[0].nulls();
         long[] sums = states.getValues();
         presence.markGroups(groups, nulls, rowCount);
+        if (states.getGroupCount() == 1) {
+            double sum = addAll(Double.longBitsToDouble(sums[0]), values, nulls, rowCount);
+            if (Double.isFinite(sum)) {
+                sums[0] = Double.doubleToRawLongBits(sum);
+                return;
+            }
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             double value = nulls == null ? values[rowIndex] : replaceNull(values[rowIndex], nulls[rowIndex]);
             double sum = addChecked(Double.longBitsToDouble(sums[groups[rowIndex]]), value);
@@ -58,6 +66,14 @@ final class FloatSumAccumulator extends PrimitiveAccumulator {
             }
         }
         return new DoubleVector(results, presence.getNulls(startGroup, count));
+    }
+
+    private static double addAll(double initialSum, double[] values, boolean @Nullable [] nulls, int rowCount) {
+        double sum = initialSum;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sum += nulls == null ? values[rowIndex] : replaceNull(values[rowIndex], nulls[rowIndex]);
+        }
+        return sum;
     }
 
     private static double replaceNull(double value, boolean isNull) {

@@ -1,6 +1,8 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.DoubleVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleUnaryOperator;
 
@@ -28,6 +30,12 @@ public final class DoubleKernels {
             }
             return new DoubleVector(results, nulls);
         };
+    }
+
+    public static Kernel createSquare() {
+        Kernel product = ArithmeticKernels.createFloatKernel(ArithmeticOperator.MULTIPLY, TypeKind.DOUBLE);
+        return (arguments, rowCount, nulls) ->
+                product.apply(new Vector[] {arguments[0], arguments[0]}, rowCount, nulls);
     }
 
     /** Returns a loop with one call for each row. {@code function} must not throw. */

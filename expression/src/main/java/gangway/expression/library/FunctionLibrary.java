@@ -58,8 +58,9 @@ final class FunctionLibrary {
         defineKernel(name + "(float8) float8", _ -> DoubleKernels.createUnary(loop, domainCheck));
     }
 
-    void defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {
-        declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
+    @CanIgnoreReturnValue
+    FunctionDefinition defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {
+        return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
     }
 
     @CanIgnoreReturnValue

@@ -112,17 +112,20 @@ final class MathFunctions {
                 "exp",
                 value -> Floats.checkResult(Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
         library.defineUnboxedDouble("power(float8,float8) float8", row -> {
-            double base = row.getDouble(0);
-            double exponent = row.getDouble(1);
-            NumericPowers.checkPowerArguments(
-                    base, exponent, Double.isNaN(exponent) || Math.floor(exponent) == exponent);
-            // C gives 1 in these cases, and Java NaN.
-            if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
-                return 1.0;
-            }
-            boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
-            return Floats.checkResult(Math.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
-        });
+                    double base = row.getDouble(0);
+                    double exponent = row.getDouble(1);
+                    NumericPowers.checkPowerArguments(
+                            base, exponent, Double.isNaN(exponent) || Math.floor(exponent) == exponent);
+                    // C gives 1 in these cases, and Java NaN.
+                    if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
+                        return 1.0;
+                    }
+                    boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
+                    return Floats.checkResult(Math.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+                })
+                .setKernel((call, _, general) -> Objects.equals(FunctionLibrary.findConstant(call, 1), 2.0)
+                        ? DoubleKernels.createSquare()
+                        : general);
     }
 
     private static void defineNumericFunctions(FunctionLibrary library) {

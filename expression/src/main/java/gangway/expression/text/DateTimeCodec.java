@@ -60,10 +60,10 @@ final class DateTimeCodec extends TextCodec {
 
     /** Writes the magnitude of {@code micros} as {@code hh:mm:ss}, with a fraction only if there is one. */
     static void writeTime(long micros, OutputBuffer output) {
-        output.writeDigits(micros / MICROS_PER_HOUR, 2);
-        int secondOfHour = Math.abs((int) (micros % MICROS_PER_HOUR / MICROS_PER_SECOND));
-        output.writeTwoDigitField(':', secondOfHour / 60);
-        output.writeTwoDigitField(':', secondOfHour % 60);
+        if (micros / MICROS_PER_HOUR / 100 != 0) {
+            output.writeDigits(micros / MICROS_PER_HOUR / 100, 1);
+        }
+        output.writeTime(Math.abs((int) (micros % (100 * MICROS_PER_HOUR) / MICROS_PER_SECOND)));
         long fraction = micros % MICROS_PER_SECOND;
         if (fraction != 0) {
             int digitCount = 6;
@@ -157,13 +157,12 @@ final class DateTimeCodec extends TextCodec {
         int offsetSeconds = TimeZones.getOffsetSeconds(value, zone);
         long local = value + offsetSeconds * MICROS_PER_SECOND;
         long date = type.kind() == TypeKind.DATE ? value : DateTimes.getDate(local);
-        int year = FieldExtraction.skipZero(DateTimes.getYear(date));
-        // Adjacent calls let the compiler share the calendar arithmetic.
-        int month = DateTimes.getMonth(date);
-        int day = DateTimes.getDayOfMonth(date);
-        output.writeDigits(year, 4);
-        output.writeTwoDigitField('-', month);
-        output.writeTwoDigitField('-', day);
+        long fields = DateTimes.splitDate(date);
+        int year = FieldExtraction.skipZero((int) (fields >> 9));
+        if (year >= 10_000) {
+            output.writeDigits(year / 10_000, 1);
+        }
+        output.writeDate(Math.abs(year) % 10_000 * 10_000 + (int) ((fields >> 5) & 15) * 100 + (int) (fields & 31));
         if (type.kind() != TypeKind.DATE) {
             output.writeByte(' ');
             writeTime(DateTimes.getTimeOfDay(local), output);

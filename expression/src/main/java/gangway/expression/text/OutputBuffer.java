@@ -17,6 +17,8 @@ public final class OutputBuffer {
     private static final long WORD_LIMIT = 100_000_000;
 
     private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
+    private static final long DATE_HYPHENS = ((long) '-' << 32) | ((long) '-' << 56);
+    private static final long TIME_COLONS = ((long) ':' << 16) | ((long) ':' << 40);
 
     private byte[] bytes = new byte[64];
     private int length;
@@ -111,13 +113,21 @@ public final class OutputBuffer {
         }
     }
 
-    /** Writes {@code separator}, and then {@code value}, which is from 0 to 99, as two digits. */
-    void writeTwoDigitField(char separator, int value) {
-        reserveBytes(3);
-        bytes[length] = (byte) separator;
-        bytes[length + 1] = (byte) ('0' + value / 10);
-        bytes[length + 2] = (byte) ('0' + value % 10);
-        length += 3;
+    /** Writes the eight decimal digits of {@code yearMonthDay} as {@code yyyy-mm-dd}. */
+    void writeDate(int yearMonthDay) {
+        long digits = splitDigits(yearMonthDay) | ASCII_ZEROS;
+        reserveBytes(2 * Long.BYTES);
+        WORDS.set(bytes, length, (digits & 0xFFFF_FFFFL) | ((digits & 0xFFFF_0000_0000L) << Byte.SIZE) | DATE_HYPHENS);
+        WORDS.set(bytes, length + Long.BYTES, digits >>> 48);
+        length += Long.BYTES + 2;
+    }
+
+    /** Writes fewer than 100 hours as {@code hh:mm:ss}. */
+    void writeTime(int secondCount) {
+        int fields = secondCount / 3600 * 1_000_000 + secondCount / 60 % 60 * 1000 + secondCount % 60;
+        reserveBytes(Long.BYTES);
+        WORDS.set(bytes, length, splitDigits(fields) | ASCII_ZEROS | TIME_COLONS);
+        length += Long.BYTES;
     }
 
     /** Writes {@code unscaledValue} divided by ten to the power {@code scale}, with that many fractional digits. */

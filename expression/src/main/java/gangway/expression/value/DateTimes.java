@@ -218,7 +218,7 @@ public final class DateTimes {
     }
 
     /** Returns {@code year << 9 | month << 5 | day} without allocation or failure, counting years from March. */
-    private static long splitDate(long date) {
+    public static long splitDate(long date) {
         long quarterDays = 4 * (date + DAY_BIAS) + 3;
         long quarterDaysOfCentury = (quarterDays % DAYS_PER_400_YEARS) | 3;
         long year = quarterDays / DAYS_PER_400_YEARS * 100 + quarterDaysOfCentury / 1461 - YEAR_BIAS;
