@@ -1,6 +1,5 @@
 package gangway.control.catalog;
 
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
@@ -41,13 +40,19 @@ public final class RepairWarmUp {
                 User.ADMINISTRATOR_NAME);
         applyChange(creation);
         applyChange(new CatalogChange.SetWorkerAlive(0, 0, false));
-        LongStream.rangeClosed(1, WRITE_COUNT).forEach(this::appendWrite);
+        List<CatalogChange> writes = LongStream.rangeClosed(1, WRITE_COUNT)
+                .mapToObj(this::createWrite)
+                .toList();
+        writes.subList(0, WRITE_COUNT / 2).forEach(this::applyChange);
 
         BitSet lostWorkers = new BitSet();
         lostWorkers.set(0);
         RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers), true)
                 .forEach(this::applyChange);
-        List<FileId> files = List.of(new FileId(TABLE_ID, 0, 1));
+        writes.subList(WRITE_COUNT / 2, WRITE_COUNT).forEach(this::applyChange);
+        List<FileId> files = LongStream.rangeClosed(1, WRITE_COUNT)
+                .mapToObj(writeId -> new FileId(TABLE_ID, 0, writeId))
+                .toList();
         applyChange(new CatalogChange.ReportFiles(
                 WORKER_COUNT - 1,
                 catalog.version(),
@@ -58,12 +63,18 @@ public final class RepairWarmUp {
         return catalog;
     }
 
-    private void appendWrite(long writeId) {
+    private CatalogChange createWrite(long writeId) {
         List<ShardWrite> files = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shard -> new ShardWrite(shard, 1, 0, 1, Ints.asList(catalog.liveWorkers()), List.of()))
+                .mapToObj(shard -> new ShardWrite(shard, 1, 0, 1, listLiveReplicas(shard), List.of()))
                 .toList();
-        applyChange(new CatalogChange.AppendWrite(
-                TABLE_ID, 0, writeId, false, files, Map.of(), WriteFootprint.createWithoutDeletions(0, false)));
+        return new CatalogChange.AppendWrite(
+                TABLE_ID, 0, writeId, false, files, Map.of(), WriteFootprint.createWithoutDeletions(0, false));
+    }
+
+    private List<Integer> listLiveReplicas(int shard) {
+        return catalog.getPlacement(catalog.getTable(TABLE_ID)).get(shard).getAssignedWorkers().stream()
+                .filter(index -> catalog.getWorker(index).isAlive())
+                .toList();
     }
 
     private void applyChange(CatalogChange change) {
