@@ -187,9 +187,10 @@ final class LargeCatalogBenchmark {
     private void measureFailover(boolean losesDisk) throws IOException {
         int leader = coordinators.getFirst().findLeaderIndex();
         Stopwatch stopwatch = Stopwatch.createStarted();
-        managers.killManager(leader);
+        managers.sendSignal(leader, "KILL");
         submitQuery(coordinators.getFirst()).join();
         System.out.println("SIGKILL of the leader to the next grant: " + stopwatch);
+        managers.killManager(leader); // Waits for the exit, which can take longer than the election.
         if (losesDisk) {
             managers.deleteData(leader);
         }
