@@ -40,6 +40,9 @@ public final class TeamCarriers {
     /** Runs {@code action} with a permit of the team that {@code currentTeam} returns at each acquisition. */
     public static <T, X extends Throwable> T callForTeam(
             Supplier<String> currentTeam, ScopedValue.CallableOp<T, X> action) throws X {
+        if (findPermitHolder() != null) {
+            return action.call();
+        }
         TeamCarriers thread = new TeamCarriers(currentTeam);
         thread.acquirePermit(/* mayOvertake= */ true);
         try {

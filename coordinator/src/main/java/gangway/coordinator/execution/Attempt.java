@@ -31,6 +31,7 @@ import gangway.rpc.stream.StreamMessage.StreamData;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -306,13 +307,19 @@ final class Attempt {
     }
 
     private void addSample(QueryReport report) {
+        BitSet consumerIds = new BitSet();
+        for (Stage stage : plan.stages()) {
+            if (stage.isSleeping()) {
+                return;
+            }
+            if (stage.consumerStageId() >= 0) {
+                consumerIds.set(stage.consumerStageId());
+            }
+        }
         long rowCount = 0;
-
         for (TaskReport task : report.tasks()) {
-            for (Stage stage : plan.stages()) {
-                if (stage.isSleeping() || stage.consumerStageId() == task.stageId()) {
-                    return;
-                }
+            if (consumerIds.get(task.stageId())) {
+                return;
             }
             rowCount += task.scannedRowCount() + task.outputRowCount();
         }

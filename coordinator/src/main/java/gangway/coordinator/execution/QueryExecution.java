@@ -19,6 +19,7 @@ import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.result.ResultSpool;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
@@ -56,6 +57,9 @@ final class QueryExecution implements Attempt.Listener {
     private static final int MAX_ANALYSIS_COUNT = 4;
     private static final long SPACE_PRIORITY_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_WAIVER_COUNT = 2;
+
+    /** The events of a longer statement may take long to schedule, encode or format its plan. */
+    private static final int MAX_SHORT_SQL_LENGTH = 4096;
 
     private final ExecutionServices services;
     private final ControlPlane controlPlane;
@@ -192,7 +196,12 @@ final class QueryExecution implements Attempt.Listener {
     /** Runs {@code event} on the calling thread, which serves the event queue. An exception ends the query. */
     void runEvent(Runnable event) {
         try {
-            if (!isEnded) {
+            if (isEnded) {
+                return;
+            }
+            if (specification.request().sql().length() > MAX_SHORT_SQL_LENGTH) {
+                TeamCarriers.runForTeam(specification.request()::team, event::run);
+            } else {
                 event.run();
             }
         } catch (RuntimeException | Error exception) {

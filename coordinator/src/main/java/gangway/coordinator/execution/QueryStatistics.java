@@ -1,5 +1,10 @@
 package gangway.coordinator.execution;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import gangway.control.catalog.Catalog;
 import gangway.plan.DistributedPlan;
 import gangway.plan.OperatorStatistics;
@@ -10,10 +15,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The measurements of a successful attempt, for {@code EXPLAIN ANALYZE}. */
-public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) implements PlanNotes {
+public record QueryStatistics(
+        DistributedPlan plan,
+        Catalog catalog,
+        List<QueryReport> reports,
+        Supplier<ListMultimap<Integer, TaskReport>> tasksByStage)
+        implements PlanNotes {
     private static final double NANOS_PER_MILLI = 1e6;
+
+    public QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) {
+        this(
+                plan,
+                catalog,
+                reports,
+                Suppliers.memoize(() -> Multimaps.index(
+                        Iterables.concat(Lists.transform(reports, QueryReport::tasks)), TaskReport::stageId)));
+    }
 
     /** Returns lines on the rows, time, spill and skew of a stage. Skew is the greatest task's CPU time over the mean. */
     @Override
@@ -64,10 +84,7 @@ public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryR
     }
 
     private List<TaskReport> listTasks(int stageId) {
-        return reports.stream()
-                .flatMap(report -> report.tasks().stream())
-                .filter(task -> task.stageId() == stageId)
-                .toList();
+        return tasksByStage.get().get(stageId);
     }
 
     /** Returns a line that compares the resource vector with the real peak of drivers. */

@@ -7,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.io.CountingOutputStream;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
@@ -24,10 +25,14 @@ import gangway.coordinator.system.ClusterReader;
 import gangway.coordinator.system.TicketsTable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The operations under {@code /v1/queries}. */
@@ -35,6 +40,10 @@ final class TicketResource {
     private static final SqlError CANCELLED =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
+    private static final int MAX_TRANSFER_COUNT = 32;
+    private static final Duration TRANSFER_WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Map<String, Semaphore> transferPermitsByTeam = new ConcurrentHashMap<>();
     private final QueryService queries;
     private final ClusterReader reader;
     private final List<VirtualTable.Column<Ticket>> ticketFields;
@@ -46,8 +55,8 @@ final class TicketResource {
     }
 
     void submitQuery(HttpExchange exchange, Identity identity) throws IOException {
-        QueryRequest request = TeamCarriers.callForTeam(
-                identity::team, () -> SubmissionParser.parseSubmission(exchange.getRequestBody(), identity));
+        QueryRequest request = callWithTransferPermit(
+                identity, () -> SubmissionParser.parseSubmission(exchange.getRequestBody(), identity));
         Ticket ticket;
         try {
             ticket = requireTicket(ClusterReader.awaitReply(queries.submitDetached(request)), identity);
@@ -87,19 +96,43 @@ final class TicketResource {
             Responses.sendJson(exchange, HTTP_CONFLICT, formatTicket(ticket));
             return;
         }
+        var _ = callWithTransferPermit(identity, () -> {
+            sendRows(exchange, ticket);
+            return ticket;
+        });
+    }
+
+    /** Bounds the buffers of one team's request bodies and results, which slow clients can hold for any time. */
+    private <T> T callWithTransferPermit(Identity identity, ScopedValue.CallableOp<T, IOException> transfer)
+            throws IOException {
+        Semaphore permits = transferPermitsByTeam.computeIfAbsent(
+                identity.team(), _ -> new Semaphore(MAX_TRANSFER_COUNT, /* fair= */ true));
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, TRANSFER_WAIT_TIMEOUT)) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "team \"%s\" is already transferring %s statements or results"
+                            .formatted(identity.team(), MAX_TRANSFER_COUNT));
+        }
+        try {
+            return TeamCarriers.callForTeam(identity::team, transfer);
+        } finally {
+            permits.release();
+        }
+    }
+
+    private void sendRows(HttpExchange exchange, Ticket ticket) throws IOException {
         boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "")
                 .contains("text/csv");
         CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
         if (exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
             // Without chunked encoding, only Content-Length lets a client detect a truncated body.
-            TeamCarriers.runForTeam(identity::team, () -> ResultWriter.writeResult(openResult(ticket), isCsv, counter));
+            ResultWriter.writeResult(openResult(ticket), isCsv, counter);
         }
         TicketResult result = openResult(ticket);
         exchange.getResponseHeaders()
                 .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
         exchange.sendResponseHeaders(HTTP_OK, counter.getCount());
-        TeamCarriers.runForTeam(
-                identity::team, () -> ResultWriter.writeResult(result, isCsv, exchange.getResponseBody()));
+        ResultWriter.writeResult(result, isCsv, exchange.getResponseBody());
     }
 
     private TicketResult openResult(Ticket ticket) {

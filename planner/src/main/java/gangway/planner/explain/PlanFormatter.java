@@ -1,6 +1,8 @@
 package gangway.planner.explain;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
@@ -43,6 +45,7 @@ public final class PlanFormatter {
     public static List<String> formatSchedule(
             Schedule schedule, BoundPlan estimates, DataLayout layout, SessionValues session, PlanNotes notes) {
         DistributedPlan plan = schedule.plan();
+        ListMultimap<Integer, Task> tasksByStage = Multimaps.index(plan.tasks(), Task::stageId);
         NodeFormatter nodeFormatter = new NodeFormatter(plan.tables(), session);
         List<String> lines = new ArrayList<>();
         for (Stage stage : plan.stages()) {
@@ -53,9 +56,7 @@ public final class PlanFormatter {
                                     (line, nodeIndex) -> line + notes.describeOperator(stage.id(), (int) nodeIndex))
                             .toList());
             lines.addAll(0, Lists.transform(notes.describeStage(stage.id()), note -> "  " + note));
-            List<Task> tasks = plan.tasks().stream()
-                    .filter(task -> task.stageId() == stage.id())
-                    .toList();
+            List<Task> tasks = tasksByStage.get(stage.id());
             int shardCount = tasks.stream()
                     .mapToInt(task -> task.scans().stream()
                             .mapToInt(scan -> scan.shards().length)
