@@ -8,6 +8,7 @@ import gangway.control.protocol.WorkerMessage;
 import gangway.node.NodeConfig;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.KeepAlive;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
@@ -46,6 +47,7 @@ final class WarmUpCluster implements AutoCloseable {
         resources.register(endpoint::close);
         endpoint.onMessage(ManagerMessage.class, this::answerHeartbeat);
         endpoint.onMessage(KeepAlive.class, (_, _) -> {});
+        LinkMonitor.answerProbes(endpoint);
         endpoint.onMessage(QueryReport.class, (_, report) -> reports.add(report));
         endpoint.onMessage(
                 StreamData.class,

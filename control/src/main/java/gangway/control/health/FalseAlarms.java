@@ -1,6 +1,7 @@
 package gangway.control.health;
 
 import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -16,22 +17,24 @@ final class FalseAlarms {
     private static final long DELAY_STEP_MILLIS = 2_000;
     private static final long MAX_DELAY_MILLIS = 8_000;
     private static final int DECAY_DIVISOR = 8;
+    private static final long HISTORY_MILLIS = 120_000;
+
+    /** After a real outage, a worker's connections recover one by one, which causes short verdicts. */
+    private final Map<Integer, Long> outageMillisByWorker = new HashMap<>();
 
     private Map<Integer, Long> verdictMillisByWorker = Map.of();
     private long peakDelayMillis;
     private long peakAtMillis;
 
     void updateVerdict(Set<Integer> unreachableWorkers, IntPredicate isAlive, long nowMillis) {
-        // The alarms that began before the latest increase belong to the same event.
-        boolean isWrong = verdictMillisByWorker.entrySet().stream()
-                .anyMatch(verdict -> !unreachableWorkers.contains(verdict.getKey())
-                        && isAlive.test(verdict.getKey())
-                        && nowMillis - verdict.getValue() < MAX_ALARM_MILLIS
-                        && (peakDelayMillis == 0 || verdict.getValue() > peakAtMillis));
-        if (isWrong) {
-            peakDelayMillis = Math.min(MAX_DELAY_MILLIS, getDelayMillis(nowMillis) + DELAY_STEP_MILLIS);
-            peakAtMillis = nowMillis;
-        }
+        outageMillisByWorker.values().removeIf(outageMillis -> nowMillis - outageMillis > HISTORY_MILLIS);
+        verdictMillisByWorker.forEach((workerIndex, verdictMillis) -> {
+            if (!isAlive.test(workerIndex) || nowMillis - verdictMillis >= MAX_ALARM_MILLIS) {
+                outageMillisByWorker.put(workerIndex, nowMillis);
+            } else if (!unreachableWorkers.contains(workerIndex) && !outageMillisByWorker.containsKey(workerIndex)) {
+                recordFalseAlarm(verdictMillis, nowMillis);
+            }
+        });
         verdictMillisByWorker =
                 Maps.toMap(unreachableWorkers, index -> verdictMillisByWorker.getOrDefault(index, nowMillis));
     }
@@ -39,5 +42,14 @@ final class FalseAlarms {
     /** Returns for how long a link must have been broken before it counts. */
     long getDelayMillis(long nowMillis) {
         return Math.clamp(peakDelayMillis - (nowMillis - peakAtMillis) / DECAY_DIVISOR, 0, peakDelayMillis);
+    }
+
+    private void recordFalseAlarm(long verdictMillis, long nowMillis) {
+        // An alarm that began before the latest increase belongs to the same event.
+        if (peakDelayMillis == 0 || verdictMillis > peakAtMillis) {
+            long earlierMillis = nowMillis - peakAtMillis < HISTORY_MILLIS ? peakDelayMillis : 0;
+            peakDelayMillis = Math.min(MAX_DELAY_MILLIS, earlierMillis + DELAY_STEP_MILLIS);
+            peakAtMillis = nowMillis;
+        }
     }
 }

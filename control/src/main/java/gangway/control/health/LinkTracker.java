@@ -26,7 +26,11 @@ public final class LinkTracker {
     static final long MIN_TIMEOUT_TICKS = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
     static final long MAX_TIMEOUT_TICKS = SilenceDetector.countTicks(MAX_TIMEOUT);
     static final long PROBE_INTERVAL_TICKS = 5;
-    static final int MAX_PROBES_PER_TICK = 48;
+
+    /** Most links of a wide shuffle are silent, so only a sample is probed until some probes get no answer. */
+    static final int MIN_PROBES_PER_TICK = 4;
+
+    static final int MAX_PROBES_PER_TICK = 64;
 
     /** Halves the timeout in 7 s of traffic. */
     private static final double TIMEOUT_DECAY_PER_TICK = 0.98;
@@ -83,9 +87,12 @@ public final class LinkTracker {
         if (hasHealthyLink) {
             timeoutTicks = Math.max((double) MIN_TIMEOUT_TICKS, TIMEOUT_DECAY_PER_TICK * timeoutTicks);
         }
+        long suspectCount = linksByWorker.values().stream()
+                .filter(link -> link.unansweredTicks > 0 || link.isSlow)
+                .count();
         linksByWorker.entrySet().stream()
                 .filter(entry -> needsProbe(entry.getValue()))
-                .limit(MAX_PROBES_PER_TICK)
+                .limit(Math.min(MAX_PROBES_PER_TICK, MIN_PROBES_PER_TICK * (1 + 2 * suspectCount)))
                 .forEach(entry -> {
                     entry.getValue().probe = network.sendProbe(entry.getKey());
                     entry.getValue().probeAgeTicks = 0;

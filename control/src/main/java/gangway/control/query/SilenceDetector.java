@@ -18,7 +18,7 @@ public final class SilenceDetector {
     public static final Duration TIMEOUT = Duration.ofSeconds(6 * Timeouts.WORKER_TIMEOUT_FACTOR);
     private static final long TIMEOUT_TICKS = countTicks(TIMEOUT);
     private static final int KEEP_ALIVE_TICKS = 3;
-    private static final int MAX_KEEP_ALIVE_FACTOR = 4;
+    private static final int MAX_KEEP_ALIVE_FACTOR = 8;
     private static final int AGE_PER_LINK_TIMEOUT = 8;
     private static final int NODES_PER_TIMEOUT = 5;
     private static final int MAX_TIMEOUT_FACTOR = 10;

@@ -93,12 +93,14 @@ final class LinkTrackerTest implements LinkTracker.Network {
     }
 
     @Test
-    void spreadsTheProbesOfManyLinksOverTicks() {
+    void probesMoreLinksOnlyWhileProbesGetNoAnswer() {
         IntStream.range(0, 400).forEach(tracker::watchLink);
-
         advanceTicks(LinkTracker.SILENT_TICKS_BEFORE_PROBE);
-        assertThat(probes).hasSize(LinkTracker.MAX_PROBES_PER_TICK);
-        advanceTicks(10);
+        probes.forEach(probe -> probe.complete(true));
+
+        tracker.advanceTick();
+        assertThat(probes).hasSize(2 * LinkTracker.MIN_PROBES_PER_TICK);
+        advanceTicks(1 + 400 / LinkTracker.MAX_PROBES_PER_TICK);
         assertThat(probes).hasSize(400);
     }
 

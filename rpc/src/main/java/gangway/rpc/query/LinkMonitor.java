@@ -37,7 +37,7 @@ public final class LinkMonitor {
     public LinkMonitor(RpcEndpoint endpoint, List<NodeAddress> managers) {
         this.endpoint = endpoint;
         this.managers = managers;
-        endpoint.onRequest(Probe.class, (_, probe) -> CompletableFuture.completedFuture(probe));
+        answerProbes(endpoint);
         tracker = new LinkTracker(new LinkTracker.Network() {
             @Override
             public boolean hasReceived(int workerIndex) {
@@ -49,6 +49,10 @@ public final class LinkMonitor {
                 return LinkMonitor.this.sendProbe(getAddress(workerIndex), LinkTracker.MAX_TIMEOUT);
             }
         });
+    }
+
+    public static void answerProbes(RpcEndpoint endpoint) {
+        endpoint.onRequest(Probe.class, (_, probe) -> CompletableFuture.completedFuture(probe));
     }
 
     /** Completes when the node has received all earlier messages. */
