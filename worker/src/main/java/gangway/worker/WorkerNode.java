@@ -13,7 +13,6 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.LinkMonitor;
 import gangway.storage.SegmentStore;
 import gangway.transport.NodeAddress;
-import gangway.worker.exchange.SendWindow;
 import gangway.worker.query.AuditLog;
 import gangway.worker.query.QueryRegistry;
 import gangway.worker.query.ThreadAccounting;
@@ -82,14 +81,7 @@ public final class WorkerNode implements AutoCloseable {
         long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
         memoryPool = new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity());
         TaskServices services = new TaskServices(
-                scheduler,
-                memoryPool,
-                new DimensionCache(cacheBytes),
-                spoolSpace,
-                new SendWindow(options.coreCount()),
-                store,
-                transfer,
-                maintenance);
+                scheduler, memoryPool, new DimensionCache(cacheBytes), spoolSpace, store, transfer, maintenance);
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);
         queries = new QueryRegistry(

@@ -46,18 +46,13 @@ public final class LinkMonitor {
 
             @Override
             public Future<?> sendProbe(int workerIndex) {
-                return LinkMonitor.this.sendProbe(getAddress(workerIndex), LinkTracker.MAX_TIMEOUT);
+                return endpoint.request(getAddress(workerIndex), new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT);
             }
         });
     }
 
     public static void answerProbes(RpcEndpoint endpoint) {
         endpoint.onRequest(Probe.class, (_, probe) -> CompletableFuture.completedFuture(probe));
-    }
-
-    /** Completes when the node has received all earlier messages. */
-    public CompletableFuture<?> sendProbe(NodeAddress address, Duration timeout) {
-        return endpoint.request(address, new Probe(), Probe.class, timeout);
     }
 
     /** See {@link LinkTracker#watchLink}. */

@@ -17,14 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeOutput {
     private final int[] consumerIndexes;
     private final List<OutboundStream> streams;
-    private final SendWindow window;
     private final AtomicLong rowCount = new AtomicLong();
-    private final AtomicLong addedBytes = new AtomicLong();
     private final CompletableFuture<@Nullable Void> closedByConsumers = new CompletableFuture<>();
 
     /** {@code streams} has one element for each of {@code consumerIndexes}, which ascend. */
-    ExchangeOutput(int[] consumerIndexes, List<OutboundStream> streams, SendWindow window) {
-        this.window = window;
+    ExchangeOutput(int[] consumerIndexes, List<OutboundStream> streams) {
         this.consumerIndexes = consumerIndexes;
         this.streams = streams;
     }
@@ -39,8 +36,6 @@ public final class ExchangeOutput {
                 List<OutboundStream> targets = worker == Partitioning.NO_WORKER ? streams : List.of(getStream(worker));
                 encoder.encodePages(batch, (page, pageRowCount) -> {
                     for (OutboundStream stream : targets) {
-                        addedBytes.addAndGet(page.length);
-                        awaitWindow(driver);
                         stream.addPage(page, pageRowCount, driver);
                     }
                 });
@@ -54,11 +49,8 @@ public final class ExchangeOutput {
     }
 
     /** Sends the end markers. Call it only when the task has succeeded. */
-    public void finishStreams(Waiter driver) {
-        for (OutboundStream stream : streams) {
-            awaitWindow(driver);
-            stream.finish();
-        }
+    public void finishStreams() {
+        streams.forEach(OutboundStream::finish);
     }
 
     public long getRowCount() {
@@ -98,13 +90,6 @@ public final class ExchangeOutput {
             if (stream.isOpen()) {
                 action.accept(stream.getId().consumerIndex());
             }
-        }
-    }
-
-    /** A small output does not wait, so that short queries do not queue behind shuffles. */
-    private void awaitWindow(Waiter driver) {
-        if (addedBytes.get() > SendWindow.SAMPLE_BYTES) {
-            window.awaitSpace(driver);
         }
     }
 }

@@ -32,8 +32,7 @@ public final class QueryExchanges implements AutoCloseable {
             int workerIndex,
             List<TaskAssignment> tasks,
             SpoolSpace.Accounts space,
-            StreamLink link,
-            SendWindow window) {
+            StreamLink link) {
         this.workerIndex = workerIndex;
         for (TaskAssignment task : tasks) {
             for (TaskAssignment.Exchange input : task.inputs()) {
@@ -50,7 +49,7 @@ public final class QueryExchanges implements AutoCloseable {
                 StreamId id = new StreamId(grantIndex, splitIndex, output.exchangeId(), workerIndex, consumerIndex);
                 streams.add(new OutboundStream(id, output.windowBytes(), space.memory(), link));
             }
-            outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams, window));
+            outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams));
         }
     }
 

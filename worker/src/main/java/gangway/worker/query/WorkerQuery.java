@@ -61,9 +61,6 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private static final int MAX_UNCOUNTED_PLAN_BYTES = 64 << 10;
     private static final long HEAP_BYTES_PER_PLAN_BYTE = 6;
 
-    /** For how long an unreachable peer may hold a part of the send window. */
-    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMillis(200);
-
     private final StartQuery start;
     private final WorkerGrant grant;
     private final NodeAddress coordinator;
@@ -118,13 +115,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
         space = services.spoolSpace().openAccounts(owner);
         exchanges = new QueryExchanges(
-                grant.grantIndex(),
-                start.splitIndex(),
-                grant.workerIndex(),
-                start.tasks(),
-                space,
-                this,
-                services.sendWindow());
+                grant.grantIndex(), start.splitIndex(), grant.workerIndex(), start.tasks(), space, this);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -426,12 +417,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         if (nodeIndex == grant.workerIndex()) {
             onStreamMessage(message);
         } else if (nodeIndex != StreamId.COORDINATOR) {
-            NodeAddress address = start.peerAddresses().getOrDefault(nodeIndex, coordinator);
-            endpoint.send(address, message);
-            if (message instanceof StreamData data) {
-                services.sendWindow()
-                        .recordMessage(data.countBytes(), () -> links.sendProbe(address, ACKNOWLEDGEMENT_TIMEOUT));
-            }
+            endpoint.send(start.peerAddresses().getOrDefault(nodeIndex, coordinator), message);
         } else if (message instanceof StreamData data && data.endMarker() != null) {
             resultTail = data;
         } else {

@@ -71,7 +71,7 @@ public final class TaskRunner implements TaskContext {
             } else {
                 execution.runDriver(driver, output.openSink(driver));
             }
-            output.finishStreams(driver);
+            output.finishStreams();
         } catch (RuntimeException | Error exception) {
             query.failWithException(exception);
         }

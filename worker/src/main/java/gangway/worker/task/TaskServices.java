@@ -2,7 +2,6 @@ package gangway.worker.task;
 
 import gangway.node.spool.SpoolSpace;
 import gangway.storage.SegmentStore;
-import gangway.worker.exchange.SendWindow;
 import gangway.worker.replica.ReplicaMaintenance;
 import gangway.worker.replica.SegmentTransfer;
 import gangway.worker.scheduler.CpuScheduler;
@@ -13,7 +12,6 @@ public record TaskServices(
         MemoryPool memoryPool,
         DimensionCache dimensionCache,
         SpoolSpace spoolSpace,
-        SendWindow sendWindow,
         SegmentStore store,
         SegmentTransfer transfer,
         ReplicaMaintenance maintenance) {}

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 class ExchangeOutputTest {
     @Test
     void runsActionsOnceAllConsumersHaveClosed() {
-        ExchangeOutput output =
-                new ExchangeOutput(new int[] {3, 5}, List.of(createStream(3), createStream(5)), new SendWindow(1));
+        ExchangeOutput output = new ExchangeOutput(new int[] {3, 5}, List.of(createStream(3), createStream(5)));
         AtomicInteger callCount = new AtomicInteger();
         output.runWhenClosed(callCount::incrementAndGet);
 
