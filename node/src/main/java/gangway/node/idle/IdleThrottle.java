@@ -24,7 +24,7 @@ public final class IdleThrottle {
     private final LongSupplier queryCounter;
     private final long startNanos = System.nanoTime();
     private long measuredAtNanos = startNanos;
-    private boolean hasIdleCpu;
+    private double idleFraction;
     private long lastQueryCount;
     private long resumeAtNanos = startNanos;
 
@@ -37,17 +37,22 @@ public final class IdleThrottle {
     /** Returns when the next step may start. The timeout counts from this object's creation. */
     public void awaitIdleCpu() throws IOException, InterruptedException, TimeoutException {
         while (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
-            if (System.nanoTime() - measuredAtNanos >= MEASUREMENT_INTERVAL.toNanos()) {
-                measuredAtNanos = System.nanoTime();
-                hasIdleCpu = meter.measureIdleFraction() >= MIN_IDLE_FRACTION;
-            }
-            if (!hasRecentQueries() && hasIdleCpu) {
+            
+            if (!hasRecentQueries() && hasIdleCpu()) {
                 return;
             }
             Thread.sleep(MEASUREMENT_INTERVAL);
         }
         throw new TimeoutException(
                 "the node had too little idle time within %s minutes".formatted(TIMEOUT.toMinutes()));
+    }
+
+    private boolean hasIdleCpu() throws IOException {
+        if (System.nanoTime() - measuredAtNanos >= MEASUREMENT_INTERVAL.toNanos()) {
+            measuredAtNanos = System.nanoTime();
+            idleFraction = meter.measureIdleFraction();
+        }
+        return idleFraction >= MIN_IDLE_FRACTION;
     }
 
     private boolean hasRecentQueries() {
