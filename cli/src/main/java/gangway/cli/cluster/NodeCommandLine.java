@@ -72,7 +72,7 @@ final class NodeCommandLine {
 
     private void addJvmOptions() {
         boolean isStandardWorker = node.role() == NodeRole.WORKER && !hasSharedCores();
-        String profile = isStandardWorker ? "standard" : "shared-core";
+        String profile = node.role() == NodeRole.MANAGER || hasSharedCores() ? "shared-core" : "standard";
         addWords(
                 Path.of(System.getProperty("gangway.home"), "bin", "run-node"),
                 getLibraryDirectory(),

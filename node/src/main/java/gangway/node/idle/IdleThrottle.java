@@ -37,7 +37,7 @@ public final class IdleThrottle {
     /** Returns when the next step may start. The timeout counts from this object's creation. */
     public void awaitIdleCpu() throws IOException, InterruptedException, TimeoutException {
         while (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
-            
+
             if (!hasRecentQueries() && hasIdleCpu()) {
                 return;
             }
