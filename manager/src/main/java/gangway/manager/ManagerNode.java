@@ -64,7 +64,7 @@ public final class ManagerNode implements AutoCloseable {
         node.endpoint.start();
         node.timerThread.start();
         if (WarmUpScript.IS_ENABLED) {
-            RepairWarmUp.startInBackground();
+            Thread.ofPlatform().name("repair-warm-up").daemon().start(new RepairWarmUp()::replaceWorker);
         }
         return node;
     }

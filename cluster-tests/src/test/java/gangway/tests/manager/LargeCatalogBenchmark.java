@@ -107,7 +107,7 @@ final class LargeCatalogBenchmark {
 
     private void startNodes() throws IOException {
         managers = new ManagerProcesses(directory, 3);
-        RepairWarmUp.startInBackground(); // As each coordinator does.
+        new RepairWarmUp().replaceWorker(); // As each coordinator does.
         managers.awaitElection();
         nodes = new SyntheticNodes(managers.listAddresses(), 0);
         SyntheticCoordinator coordinator = nodes.startCoordinator();

@@ -23,12 +23,8 @@ public final class RepairWarmUp {
 
     private Catalog catalog = Catalog.INITIAL;
 
-    public static void startInBackground() {
-        Thread.ofPlatform().name("repair-warm-up").daemon().start(new RepairWarmUp()::replaceWorker);
-    }
-
     @CanIgnoreReturnValue
-    Catalog replaceWorker() {
+    public Catalog replaceWorker() {
         for (int index = 0; index < WORKER_COUNT; index++) {
             String name = "worker-" + index;
             applyChange(new CatalogChange.RegisterWorker(new Worker(

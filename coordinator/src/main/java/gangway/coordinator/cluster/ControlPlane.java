@@ -199,7 +199,7 @@ public final class ControlPlane {
 
     public void start() {
         if (WarmUpScript.IS_ENABLED) {
-            RepairWarmUp.startInBackground();
+            Thread.ofPlatform().name("repair-warm-up").daemon().start(new RepairWarmUp()::replaceWorker);
         }
         renewalTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS),
