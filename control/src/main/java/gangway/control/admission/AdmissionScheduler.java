@@ -58,7 +58,13 @@ public final class AdmissionScheduler {
             long agedTicketId,
             long nextAgingAtMillis,
             Map<String, Double> averageThreadsByTeam,
-            long lastPassAtMillis) {}
+            long lastPassAtMillis,
+            Map<String, Long> burstSinceMillisByTeam) {
+        public Snapshot {
+            // Release 0.3.0 stored no bursts.
+            burstSinceMillisByTeam = requireNonNullElseGet(burstSinceMillisByTeam, Map::of);
+        }
+    }
 
     private final CapacityLedger ledger = new CapacityLedger();
 
@@ -132,14 +138,31 @@ public final class AdmissionScheduler {
         lastGrantIndex = lastIndex;
         double decayFactor = StrictMath.exp((lastPassAtMillis - nowMillis) / USAGE_WINDOW_MILLIS);
         lastPassAtMillis = nowMillis;
+        double meanTicketCount = computeMeanTicketCount();
         for (TeamQueue team : teamsByName.values()) {
+            team.updateBurstFactor(meanTicketCount, nowMillis);
             team.averageThreads = team.threadsAfterPass + (team.averageThreads - team.threadsAfterPass) * decayFactor;
         }
         do {
             admitByShare(nowMillis);
         } while (admitFromFloor());
-        teamsByName.values().forEach(TeamQueue::finishPass);
+        for (TeamQueue team : teamsByName.values()) {
+            team.updateBurstStart(nowMillis);
+            team.finishPass();
+        }
         return admitted;
+    }
+
+    /** Returns the weighted mean over the teams that have tickets, so that bursts at most double the sum of the weights. */
+    private double computeMeanTicketCount() {
+        double weightedTicketCount = 0;
+        double totalWeight = 0;
+        for (TeamQueue team : teamsByName.values()) {
+            double weight = team.getTicketCount() == 0 ? 0 : team.definition.settings().weight();
+            weightedTicketCount += weight * team.getTicketCount();
+            totalWeight += weight;
+        }
+        return totalWeight == 0 ? 0 : weightedTicketCount / totalWeight;
     }
 
     private void admitByShare(long nowMillis) {
@@ -280,7 +303,8 @@ public final class AdmissionScheduler {
                 agedTicketId,
                 nextAgingAtMillis,
                 ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.averageThreads)),
-                lastPassAtMillis);
+                lastPassAtMillis,
+                ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.burstSinceMillis)));
     }
 
     /** Restores a new scheduler whose teams and workers are set, and returns the requests by ticket id. */
@@ -288,6 +312,7 @@ public final class AdmissionScheduler {
             Snapshot snapshot, List<AdmissionRequest.Snapshot> requestSnapshots) {
         snapshot.lastSequenceByTeam().forEach((name, sequence) -> getTeam(name).lastSequence = sequence);
         snapshot.averageThreadsByTeam().forEach((name, threadCount) -> getTeam(name).averageThreads = threadCount);
+        snapshot.burstSinceMillisByTeam().forEach((name, sinceMillis) -> getTeam(name).burstSinceMillis = sinceMillis);
         lastPassAtMillis = snapshot.lastPassAtMillis();
         agedTicketId = snapshot.agedTicketId();
         nextAgingAtMillis = snapshot.nextAgingAtMillis();

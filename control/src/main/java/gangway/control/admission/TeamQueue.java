@@ -16,6 +16,11 @@ final class TeamQueue {
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
+    /** For how long a burst raises a team's weight. Other teams keep at least half of their share meanwhile. */
+    static final long MAX_BURST_MILLIS = 10_000;
+
+    static final long NO_BURST = Long.MAX_VALUE;
+
     final NavigableMap<Long, AdmissionRequest> requestsBySequence = new TreeMap<>();
 
     /** The queued requests that have a demand: short ones first. */
@@ -54,6 +59,12 @@ final class TeamQueue {
 
     /** The key that precedes {@link #share}: the team's next ticket if that is favored as short, or {@code Long.MAX_VALUE}. */
     long preferredTicketId;
+
+    /** Since when the queue has held a short request at the end of every pass. */
+    long burstSinceMillis = NO_BURST;
+
+    /** The factor of the weight in the current pass. */
+    private double burstFactor = 1;
 
     TeamQueue(Team definition) {
         this.definition = definition;
@@ -96,7 +107,21 @@ final class TeamQueue {
         double threadCount = Math.clamp(averageThreads, (double) (currentThreads - headThreads), (double)
                         (currentThreads + headThreads))
                 + HEAD_THREADS_FACTOR * headThreads;
-        share = threadCount / definition.settings().weight();
+        share = threadCount / getEffectiveWeight();
+    }
+
+    /** A burst of more tickets than {@code meanTicketCount} raises the weight in proportion. See journal/short-queries.md. */
+    void updateBurstFactor(double meanTicketCount, long nowMillis) {
+        boolean isBurst = burstSinceMillis != NO_BURST && nowMillis - burstSinceMillis < MAX_BURST_MILLIS;
+        burstFactor = isBurst && getTicketCount() > meanTicketCount ? getTicketCount() / meanTicketCount : 1;
+    }
+
+    void updateBurstStart(long nowMillis) {
+        burstSinceMillis = findFirstShortRequest() == null ? NO_BURST : Math.min(burstSinceMillis, nowMillis);
+    }
+
+    double getEffectiveWeight() {
+        return burstFactor * definition.settings().weight();
     }
 
     void finishPass() {

@@ -439,7 +439,7 @@ public final class TicketRegistry {
                 ticket.ownerId,
                 ticket.request.team(),
                 settings.threadLimit(),
-                settings.weight(),
+                ticket.admission.getEffectiveWeight(),
                 vector,
                 scheduler.getLedger().getFences(vector),
                 ticket.admission.needsSpacePriority(),
