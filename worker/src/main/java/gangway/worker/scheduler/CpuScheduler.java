@@ -69,7 +69,7 @@ public final class CpuScheduler {
     public CpuAccount openAccount(WorkerGrant grant, long estimatedCpuNanos, int workerCount) {
         long nowNanos = System.nanoTime();
         TeamRunQueue<ScheduledThread> team =
-                teamsByName.computeIfAbsent(grant.team(), _ -> new TeamRunQueue<>(nowNanos));
+                teamsByName.computeIfAbsent(grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.isEmpty(), nowNanos));
         team.updateStatus(grant.teamWeight(), MILLISECONDS.toNanos(grant.shortQueueAgeMillis()), nowNanos);
         return new CpuAccount(
                 this,

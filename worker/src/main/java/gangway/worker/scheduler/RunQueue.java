@@ -22,6 +22,8 @@ final class RunQueue<T> {
     /** A light team may use its fraction this far in advance. */
     static final long LIGHT_BURST_NANOS = 500_000_000;
 
+    private static final long LIGHT_QUANTUM_NANOS = 500_000_000;
+
     /** The longest time for which a team lends its turns at once, and thus the most that its queries are delayed. */
     static final long MAX_LENT_NANOS = 3_000_000_000L;
 
@@ -34,8 +36,10 @@ final class RunQueue<T> {
     /** A team with this share of the worker borrows nothing, so a flood of lookups takes no more than half from one other team. */
     private static final double MAX_BORROWER_SHARE = 0.5;
 
-    /** The CPU time per core that a team saves while it has no runnable thread, as between two of its queries. */
-    private static final long MAX_CREDIT_NANOS = 100_000_000;
+    /** The CPU time per core that a busy team saves while it has no runnable thread, as between two of its queries. */
+    private static final long CREDIT_PER_WEIGHT_NANOS = 8_000_000;
+
+    private static final long MAX_CREDIT_NANOS = 500_000_000;
 
     private final int coreCount;
 
@@ -50,8 +54,8 @@ final class RunQueue<T> {
 
     void addThread(T thread, TeamRunQueue<T> team, QueryDeadline query, long nowNanos) {
         if (team.isEmpty()) {
-            team.virtualNanos =
-                    Math.max(team.virtualNanos, currentVirtualNanos - MAX_CREDIT_NANOS * coreCount / team.getWeight());
+            double creditNanos = nowNanos - team.paidAtNanos > 0 ? 0 : coreCount * Math.min(CREDIT_PER_WEIGHT_NANOS * team.getWeight(), MAX_CREDIT_NANOS);
+            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - creditNanos / team.getWeight());
             long idleNanos = Math.clamp(nowNanos - team.paidAtNanos, 0, MAX_LENT_NANOS);
             team.loansExpireAtNanos = Math.max(nowNanos, team.loansExpireAtNanos - LOAN_EXPIRY_FACTOR * idleNanos);
             team.lastTurnAtNanos = nowNanos;
@@ -73,8 +77,7 @@ final class RunQueue<T> {
     T pollLightThread(long nowNanos) {
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
-            boolean isLight = team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS && !team.hasQueuedShortTicket();
-            if (isLight && team.runningCount < coreCount && (next == null || team.paidAtNanos < next.paidAtNanos)) {
+            if (isLight(team, nowNanos) && team.runningCount < coreCount && (next == null || team.paidAtNanos < next.paidAtNanos)) {
                 next = team;
             }
         }
@@ -117,8 +120,17 @@ final class RunQueue<T> {
         return thread;
     }
 
+    /** A quantum that is far larger than the burst would hold its memory for long, so it waits for a regular turn. */
+    private boolean isLight(TeamRunQueue<T> team, long nowNanos) {
+        return team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS
+                && !team.isWarmUp
+                && !team.hasQueuedShortTicket()
+                && team.getNextQuery().getRemainingQuantumNanos() <= LIGHT_QUANTUM_NANOS * coreCount / runnableTeams.size();
+    }
+
+    /** A quantum that has begun is not interrupted, because its query holds memory. */
     private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
-        return !team.isNextThreadShort() && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
+        return !team.isNextThreadShort() && team.getNextQuery().getCommittedNanos() == 0 && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
     }
 
     /** A lender that has a short ticket in its own queue lends only to short queries that are running. */

@@ -14,7 +14,12 @@ final class TeamRunQueue<T> {
     /** Bounds the effect of queries that stay blocked, such as idle cursors. */
     private static final long MAX_COMMITTED_NANOS = 1_000_000_000;
 
+    private static final long MAX_BORROWER_COMMITTED_NANOS = 150_000_000;
+
     private record Entry<T>(T thread, QueryDeadline query, long deadlineNanos) {}
+
+    /** Whether the queries are those of the worker's warm-up, for which nobody waits. */
+    final boolean isWarmUp;
 
     /** The CPU time used, divided by the weight. */
     double virtualNanos;
@@ -36,7 +41,8 @@ final class TeamRunQueue<T> {
     /** The submission time of the first short ticket in the team's admission queue. */
     private volatile long shortTicketQueuedAtNanos = NOT_URGENT;
 
-    TeamRunQueue(long nowNanos) {
+    TeamRunQueue(boolean isWarmUp, long nowNanos) {
+        this.isWarmUp = isWarmUp;
         paidAtNanos = nowNanos;
         loansExpireAtNanos = nowNanos;
     }
@@ -64,20 +70,29 @@ final class TeamRunQueue<T> {
      * quantum follows those that the team has begun, so a team whose query waits for other workers does not start another.
      */
     double getVirtualFinishNanos() {
-        QueryDeadline query = entries.element().query();
+        QueryDeadline query = getNextQuery();
         long quantumNanos = query.getRemainingQuantumNanos();
         long precedingNanos =
                 quantumNanos == query.getCommittedNanos() ? 0 : Math.min(committedNanos, MAX_COMMITTED_NANOS);
         return virtualNanos + (precedingNanos + quantumNanos) / weight;
     }
 
+    QueryDeadline getNextQuery() {
+        return entries.element().query();
+    }
+
     boolean isNextThreadShort() {
-        return entries.element().query().isShort();
+        return getNextQuery().isShort();
     }
 
     /** Returns the submission time of the short query that waits for the team's next thread, or {@link #NOT_URGENT}. */
     long getUrgentSinceNanos() {
-        return isNextThreadShort() ? entries.element().query().getSubmittedAtNanos() : shortTicketQueuedAtNanos;
+        QueryDeadline query = getNextQuery();
+        if (query.isShort()) {
+            return isWarmUp ? NOT_URGENT : query.getSubmittedAtNanos();
+        }
+        // Loans must not start one large query after another while the first waits for other workers.
+        return query.getCommittedNanos() > 0 || committedNanos <= MAX_BORROWER_COMMITTED_NANOS ? shortTicketQueuedAtNanos : NOT_URGENT;
     }
 
     void addThread(T thread, QueryDeadline query) {

@@ -125,14 +125,14 @@ class RunQueueTest {
     }
 
     private TeamRunQueue<FakeThread> createTeam(double weight) {
-        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(nowNanos);
+        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(/* isWarmUp= */ false, nowNanos);
         team.updateStatus(weight, 0, nowNanos);
         return team;
     }
 
     /** Returns a team that has a short ticket in its admission queue. */
     private TeamRunQueue<FakeThread> createQueuedTeam() {
-        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(nowNanos);
+        TeamRunQueue<FakeThread> team = new TeamRunQueue<>(/* isWarmUp= */ false, nowNanos);
         team.updateStatus(1, SLICE_NANOS, nowNanos);
         return team;
     }
