@@ -4,6 +4,8 @@ import static gangway.control.ControlFixture.createLimit;
 import static gangway.control.ticket.TicketState.QUEUED;
 import static gangway.control.ticket.TicketState.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import gangway.control.protocol.Admission;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class AdmissionPolicyTest {
     /** Each worker has a floor of 2 threads, and 8 others. */
@@ -298,6 +302,29 @@ final class AdmissionPolicyTest {
         assertThat(List.of(longTicket, shortTicket)).map(cluster::getState).containsExactly(QUEUED, RUNNING);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, a", "10100, b"})
+    void admitsOldestHeadDuringBurstAndLowestShareAfterIt(long waitMillis, String expectedTeam) {
+        long holder = coordinator.submitRead("c", 2);
+        coordinator.submitRead("c", 2);
+        coordinator.submitRead("a", 4);
+        // These block their teams' short tickets, which therefore do not age as heads.
+        List<Long> blockers = List.of(coordinator.submitRead("a", 6), coordinator.submitRead("b", 6));
+        List<Long> tickets = List.of(coordinator.submitRead("a", 2), coordinator.submitRead("b", 2));
+        cluster.advanceTime(waitMillis);
+        for (long blocker : blockers) {
+            coordinator.performEffects(coordinator.controller.sendCommand(
+                    new Command.EndTicket(blocker, new SqlError(SqlState.QUERY_CANCELED, "cancelled"))));
+        }
+
+        coordinator.releaseTicket(holder);
+
+        assertThat(tickets)
+                .filteredOn(ticketId -> cluster.getState(ticketId) == RUNNING)
+                .map(ticketId -> cluster.getTicket(ticketId).team())
+                .containsExactly(expectedTeam);
+    }
+
     @Test
     void tellsWorkersHowLongTheTeamsFirstShortTicketHasWaited() {
         long holder = coordinator.submitRead("a", 6);
@@ -314,6 +341,14 @@ final class AdmissionPolicyTest {
                         .grant()
                         .shortQueueAgeMillis())
                 .isBetween(500L, 600L);
+    }
+
+    @Test
+    void refusesLogWhoseDecisionsDifferUnderTheSamePolicyVersion() {
+        ClusterStateMachine replica = new ClusterStateMachine(cluster.manager.getState().createSnapshot());
+        LogEntry entry = new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, List.of(new Admission(7, 1, false)));
+
+        assertThatIllegalStateException().isThrownBy(() -> replica.applyEntry(entry)).withMessageContaining("ticketId=7");
     }
 
     @Test

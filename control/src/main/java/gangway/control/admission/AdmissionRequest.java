@@ -97,11 +97,6 @@ public final class AdmissionRequest {
         return team.definition.settings();
     }
 
-    /** Returns the weight of the team in the latest pass, which a burst may have raised. */
-    public double getEffectiveWeight() {
-        return team.getEffectiveWeight();
-    }
-
     public boolean isQueued() {
         return isQueued;
     }

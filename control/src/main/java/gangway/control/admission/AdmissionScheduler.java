@@ -3,6 +3,7 @@ package gangway.control.admission;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.ComparisonChain;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Only a team's head is a candidate, and a head that waits for its own team's limit blocks no other team.
- *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight.
+ *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight. Teams whose
+ *       queues have held short tickets for only a few seconds pool their shares, and their oldest head goes first.
  *   <li>The first candidate that does not fit the workers' capacity gets the <em>earmark</em>. It holds nothing, but
  *       the others are admitted only where they leave room for it.
  *   <li>The candidate that has been a head longest, if for {@link #AGING_THRESHOLD_MILLIS}, goes first and keeps the
@@ -45,12 +47,6 @@ public final class AdmissionScheduler {
 
     /** The time constant of the moving average of a team's threads. */
     private static final double USAGE_WINDOW_MILLIS = 2_000;
-
-    private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {
-        int order = Long.compare(left.team.preferredTicketId, right.team.preferredTicketId);
-        order = order != 0 ? order : Double.compare(left.team.share, right.team.share);
-        return order != 0 ? order : Long.compare(left.ticketId, right.ticketId);
-    };
 
     /** The replicated fields, other than those of the requests. {@code agedTicketId} is 0 if there is none. */
     public record Snapshot(
@@ -74,6 +70,8 @@ public final class AdmissionScheduler {
     private @Nullable AdmissionRequest earmarkHolder;
     private long oldestBlockedSinceMillis;
     private List<AdmissionRequest> admitted = new ArrayList<>();
+    private double pooledShare;
+    private long newestTicketId;
     private long lastGrantIndex;
     private long lastPassAtMillis;
     private int queuedCount;
@@ -138,9 +136,8 @@ public final class AdmissionScheduler {
         lastGrantIndex = lastIndex;
         double decayFactor = StrictMath.exp((lastPassAtMillis - nowMillis) / USAGE_WINDOW_MILLIS);
         lastPassAtMillis = nowMillis;
-        double meanTicketCount = computeMeanTicketCount();
         for (TeamQueue team : teamsByName.values()) {
-            team.updateBurstFactor(meanTicketCount, nowMillis);
+            team.updateBurst(nowMillis);
             team.averageThreads = team.threadsAfterPass + (team.averageThreads - team.threadsAfterPass) * decayFactor;
         }
         do {
@@ -153,19 +150,36 @@ public final class AdmissionScheduler {
         return admitted;
     }
 
-    /** Returns the weighted mean over the teams that have tickets, so that bursts at most double the sum of the weights. */
-    private double computeMeanTicketCount() {
-        double weightedTicketCount = 0;
+    /** Bursting teams together get the sum of their shares, and divide it by the age of their heads. */
+    private void poolShares() {
+        long threadCount = 0;
         double totalWeight = 0;
+        newestTicketId = 0;
         for (TeamQueue team : teamsByName.values()) {
-            double weight = team.getTicketCount() == 0 ? 0 : team.definition.settings().weight();
-            weightedTicketCount += weight * team.getTicketCount();
-            totalWeight += weight;
+            if (team.isBursting && team.getRunnableHead() != null) {
+                threadCount += team.reservedThreads.getTotal();
+                totalWeight += team.getWeight();
+                newestTicketId = Math.max(newestTicketId, team.requestsBySequence.lastEntry().getValue().ticketId);
+            }
         }
-        return totalWeight == 0 ? 0 : weightedTicketCount / totalWeight;
+        pooledShare = totalWeight == 0 ? 0 : threadCount / totalWeight;
+    }
+
+    private int compareHeads(AdmissionRequest left, AdmissionRequest right) {
+        return ComparisonChain.start()
+                .compare(left.team.preferredTicketId, right.team.preferredTicketId)
+                .compare(left.team.share, right.team.share)
+                .compare(computeWeightedAge(right), computeWeightedAge(left))
+                .compare(left.ticketId, right.ticketId)
+                .result();
+    }
+
+    private double computeWeightedAge(AdmissionRequest head) {
+        return Math.max(0, newestTicketId - head.ticketId) * head.team.getWeight();
     }
 
     private void admitByShare(long nowMillis) {
+        poolShares();
         List<AdmissionRequest> heads = new ArrayList<>();
         for (TeamQueue team : teamsByName.values()) {
             addHead(team, nowMillis, heads);
@@ -174,7 +188,7 @@ public final class AdmissionScheduler {
         oldestBlockedSinceMillis = AdmissionRequest.NOT_HEAD;
         AdmissionRequest agedHead = selectAgedHead(heads, nowMillis);
         heads.remove(agedHead);
-        Queue<AdmissionRequest> headsByShare = new PriorityQueue<>(SHARE_ORDER);
+        Queue<AdmissionRequest> headsByShare = new PriorityQueue<>(this::compareHeads);
         headsByShare.addAll(heads);
         for (AdmissionRequest head = agedHead != null ? agedHead : headsByShare.poll();
                 head != null;
@@ -352,7 +366,7 @@ public final class AdmissionScheduler {
             head.headSinceMillis = Math.min(head.headSinceMillis, nowMillis);
             head.sizeVector();
             if (team.fitsLimit(head) || team.hasBackfill()) {
-                team.updateShare(head);
+                team.updateShare(head, pooledShare);
                 AdmissionRequest preferred =
                         team.hasBackfill() && ledger.prefersShortRequests() ? team.findFirstShortRequest() : null;
                 team.preferredTicketId = preferred == null ? Long.MAX_VALUE : preferred.ticketId;

@@ -16,7 +16,7 @@ final class TeamQueue {
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
-    /** For how long a burst raises a team's weight. Other teams keep at least half of their share meanwhile. */
+    /** For how long a team with a burst of tickets pools its share with other such teams. */
     static final long MAX_BURST_MILLIS = 10_000;
 
     static final long NO_BURST = Long.MAX_VALUE;
@@ -63,8 +63,8 @@ final class TeamQueue {
     /** Since when the queue has held a short request at the end of every pass. */
     long burstSinceMillis = NO_BURST;
 
-    /** The factor of the weight in the current pass. */
-    private double burstFactor = 1;
+    /** Whether the team pools its share in the current pass. */
+    boolean isBursting;
 
     TeamQueue(Team definition) {
         this.definition = definition;
@@ -101,27 +101,25 @@ final class TeamQueue {
      * The average corrects the threads held now by at most one grant. That suffices for shares of less than one query, and
      * does not punish a team for having used idle threads.
      */
-    void updateShare(AdmissionRequest runnableHead) {
+    void updateShare(AdmissionRequest runnableHead, double pooledShare) {
         long currentThreads = reservedThreads.getTotal();
         int headThreads = runnableHead.totalThreads;
         double threadCount = Math.clamp(averageThreads, (double) (currentThreads - headThreads), (double)
                         (currentThreads + headThreads))
                 + HEAD_THREADS_FACTOR * headThreads;
-        share = threadCount / getEffectiveWeight();
+        share = isBursting ? pooledShare : threadCount / getWeight();
     }
 
-    /** A burst of more tickets than {@code meanTicketCount} raises the weight in proportion. See journal/short-queries.md. */
-    void updateBurstFactor(double meanTicketCount, long nowMillis) {
-        boolean isBurst = burstSinceMillis != NO_BURST && nowMillis - burstSinceMillis < MAX_BURST_MILLIS;
-        burstFactor = isBurst && getTicketCount() > meanTicketCount ? getTicketCount() / meanTicketCount : 1;
+    void updateBurst(long nowMillis) {
+        isBursting = burstSinceMillis != NO_BURST && nowMillis - burstSinceMillis < MAX_BURST_MILLIS;
     }
 
     void updateBurstStart(long nowMillis) {
         burstSinceMillis = findFirstShortRequest() == null ? NO_BURST : Math.min(burstSinceMillis, nowMillis);
     }
 
-    double getEffectiveWeight() {
-        return burstFactor * definition.settings().weight();
+    double getWeight() {
+        return definition.settings().weight();
     }
 
     void finishPass() {

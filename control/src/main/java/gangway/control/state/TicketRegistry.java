@@ -439,7 +439,7 @@ public final class TicketRegistry {
                 ticket.ownerId,
                 ticket.request.team(),
                 settings.threadLimit(),
-                ticket.admission.getEffectiveWeight(),
+                settings.weight(),
                 vector,
                 scheduler.getLedger().getFences(vector),
                 ticket.admission.needsSpacePriority(),

@@ -9,7 +9,6 @@ import java.util.List;
  *
  * @param grantIndex the grant's index in the log's order. It identifies the attempt, and is the write id of a write.
  * @param threadLimit the team's limit when the grant was made
- * @param teamWeight the team's weight, or more during a burst
  * @param fences the fence of each worker of {@code vector}, in ascending worker order
  * @param hasSpacePriority whether the attempt takes the memory and disk space that it needs from other queries
  * @param waitMillis the time from the ticket's submission to this grant
