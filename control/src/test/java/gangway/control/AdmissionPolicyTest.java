@@ -302,29 +302,6 @@ final class AdmissionPolicyTest {
         assertThat(List.of(longTicket, shortTicket)).map(cluster::getState).containsExactly(QUEUED, RUNNING);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1000, a", "10100, b"})
-    void admitsOldestHeadDuringBurstAndLowestShareAfterIt(long waitMillis, String expectedTeam) {
-        long holder = coordinator.submitRead("c", 2);
-        coordinator.submitRead("c", 2);
-        coordinator.submitRead("a", 4);
-        // These block their teams' short tickets, which therefore do not age as heads.
-        List<Long> blockers = List.of(coordinator.submitRead("a", 6), coordinator.submitRead("b", 6));
-        List<Long> tickets = List.of(coordinator.submitRead("a", 2), coordinator.submitRead("b", 2));
-        cluster.advanceTime(waitMillis);
-        for (long blocker : blockers) {
-            coordinator.performEffects(coordinator.controller.sendCommand(
-                    new Command.EndTicket(blocker, new SqlError(SqlState.QUERY_CANCELED, "cancelled"))));
-        }
-
-        coordinator.releaseTicket(holder);
-
-        assertThat(tickets)
-                .filteredOn(ticketId -> cluster.getState(ticketId) == RUNNING)
-                .map(ticketId -> cluster.getTicket(ticketId).team())
-                .containsExactly(expectedTeam);
-    }
-
     @Test
     void tellsWorkersHowLongTheTeamsFirstShortTicketHasWaited() {
         long holder = coordinator.submitRead("a", 6);

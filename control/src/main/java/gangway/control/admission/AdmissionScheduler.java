@@ -3,7 +3,6 @@ package gangway.control.admission;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
-import com.google.common.collect.ComparisonChain;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Only a team's head is a candidate, and a head that waits for its own team's limit blocks no other team.
- *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight. Teams whose
- *       queues have held short tickets for only a few seconds pool their shares, and their oldest head goes first.
+ *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight.
  *   <li>The first candidate that does not fit the workers' capacity gets the <em>earmark</em>. It holds nothing, but
  *       the others are admitted only where they leave room for it.
  *   <li>The candidate that has been a head longest, if for {@link #AGING_THRESHOLD_MILLIS}, goes first and keeps the
@@ -48,19 +46,19 @@ public final class AdmissionScheduler {
     /** The time constant of the moving average of a team's threads. */
     private static final double USAGE_WINDOW_MILLIS = 2_000;
 
+    private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {
+        int order = Long.compare(left.team.preferredTicketId, right.team.preferredTicketId);
+        order = order != 0 ? order : Double.compare(left.team.share, right.team.share);
+        return order != 0 ? order : Long.compare(left.ticketId, right.ticketId);
+    };
+
     /** The replicated fields, other than those of the requests. {@code agedTicketId} is 0 if there is none. */
     public record Snapshot(
             Map<String, Long> lastSequenceByTeam,
             long agedTicketId,
             long nextAgingAtMillis,
             Map<String, Double> averageThreadsByTeam,
-            long lastPassAtMillis,
-            Map<String, Long> burstSinceMillisByTeam) {
-        public Snapshot {
-            // Release 0.3.0 stored no bursts.
-            burstSinceMillisByTeam = requireNonNullElseGet(burstSinceMillisByTeam, Map::of);
-        }
-    }
+            long lastPassAtMillis) {}
 
     private final CapacityLedger ledger = new CapacityLedger();
 
@@ -70,8 +68,6 @@ public final class AdmissionScheduler {
     private @Nullable AdmissionRequest earmarkHolder;
     private long oldestBlockedSinceMillis;
     private List<AdmissionRequest> admitted = new ArrayList<>();
-    private double pooledShare;
-    private long newestTicketId;
     private long lastGrantIndex;
     private long lastPassAtMillis;
     private int queuedCount;
@@ -137,49 +133,16 @@ public final class AdmissionScheduler {
         double decayFactor = StrictMath.exp((lastPassAtMillis - nowMillis) / USAGE_WINDOW_MILLIS);
         lastPassAtMillis = nowMillis;
         for (TeamQueue team : teamsByName.values()) {
-            team.updateBurst(nowMillis);
             team.averageThreads = team.threadsAfterPass + (team.averageThreads - team.threadsAfterPass) * decayFactor;
         }
         do {
             admitByShare(nowMillis);
         } while (admitFromFloor());
-        for (TeamQueue team : teamsByName.values()) {
-            team.updateBurstStart(nowMillis);
-            team.finishPass();
-        }
+        teamsByName.values().forEach(TeamQueue::finishPass);
         return admitted;
     }
 
-    /** Bursting teams together get the sum of their shares, and divide it by the age of their heads. */
-    private void poolShares() {
-        long threadCount = 0;
-        double totalWeight = 0;
-        newestTicketId = 0;
-        for (TeamQueue team : teamsByName.values()) {
-            if (team.isBursting && team.getRunnableHead() != null) {
-                threadCount += team.reservedThreads.getTotal();
-                totalWeight += team.getWeight();
-                newestTicketId = Math.max(newestTicketId, team.requestsBySequence.lastEntry().getValue().ticketId);
-            }
-        }
-        pooledShare = totalWeight == 0 ? 0 : threadCount / totalWeight;
-    }
-
-    private int compareHeads(AdmissionRequest left, AdmissionRequest right) {
-        return ComparisonChain.start()
-                .compare(left.team.preferredTicketId, right.team.preferredTicketId)
-                .compare(left.team.share, right.team.share)
-                .compare(computeWeightedAge(right), computeWeightedAge(left))
-                .compare(left.ticketId, right.ticketId)
-                .result();
-    }
-
-    private double computeWeightedAge(AdmissionRequest head) {
-        return Math.max(0, newestTicketId - head.ticketId) * head.team.getWeight();
-    }
-
     private void admitByShare(long nowMillis) {
-        poolShares();
         List<AdmissionRequest> heads = new ArrayList<>();
         for (TeamQueue team : teamsByName.values()) {
             addHead(team, nowMillis, heads);
@@ -188,7 +151,7 @@ public final class AdmissionScheduler {
         oldestBlockedSinceMillis = AdmissionRequest.NOT_HEAD;
         AdmissionRequest agedHead = selectAgedHead(heads, nowMillis);
         heads.remove(agedHead);
-        Queue<AdmissionRequest> headsByShare = new PriorityQueue<>(this::compareHeads);
+        Queue<AdmissionRequest> headsByShare = new PriorityQueue<>(SHARE_ORDER);
         headsByShare.addAll(heads);
         for (AdmissionRequest head = agedHead != null ? agedHead : headsByShare.poll();
                 head != null;
@@ -317,8 +280,7 @@ public final class AdmissionScheduler {
                 agedTicketId,
                 nextAgingAtMillis,
                 ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.averageThreads)),
-                lastPassAtMillis,
-                ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.burstSinceMillis)));
+                lastPassAtMillis);
     }
 
     /** Restores a new scheduler whose teams and workers are set, and returns the requests by ticket id. */
@@ -326,7 +288,6 @@ public final class AdmissionScheduler {
             Snapshot snapshot, List<AdmissionRequest.Snapshot> requestSnapshots) {
         snapshot.lastSequenceByTeam().forEach((name, sequence) -> getTeam(name).lastSequence = sequence);
         snapshot.averageThreadsByTeam().forEach((name, threadCount) -> getTeam(name).averageThreads = threadCount);
-        snapshot.burstSinceMillisByTeam().forEach((name, sinceMillis) -> getTeam(name).burstSinceMillis = sinceMillis);
         lastPassAtMillis = snapshot.lastPassAtMillis();
         agedTicketId = snapshot.agedTicketId();
         nextAgingAtMillis = snapshot.nextAgingAtMillis();
@@ -366,7 +327,7 @@ public final class AdmissionScheduler {
             head.headSinceMillis = Math.min(head.headSinceMillis, nowMillis);
             head.sizeVector();
             if (team.fitsLimit(head) || team.hasBackfill()) {
-                team.updateShare(head, pooledShare);
+                team.updateShare(head);
                 AdmissionRequest preferred =
                         team.hasBackfill() && ledger.prefersShortRequests() ? team.findFirstShortRequest() : null;
                 team.preferredTicketId = preferred == null ? Long.MAX_VALUE : preferred.ticketId;

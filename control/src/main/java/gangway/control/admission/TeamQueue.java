@@ -16,11 +16,6 @@ final class TeamQueue {
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
-    /** For how long a team with a burst of tickets pools its share with other such teams. */
-    static final long MAX_BURST_MILLIS = 10_000;
-
-    static final long NO_BURST = Long.MAX_VALUE;
-
     final NavigableMap<Long, AdmissionRequest> requestsBySequence = new TreeMap<>();
 
     /** The queued requests that have a demand: short ones first. */
@@ -60,12 +55,6 @@ final class TeamQueue {
     /** The key that precedes {@link #share}: the team's next ticket if that is favored as short, or {@code Long.MAX_VALUE}. */
     long preferredTicketId;
 
-    /** Since when the queue has held a short request at the end of every pass. */
-    long burstSinceMillis = NO_BURST;
-
-    /** Whether the team pools its share in the current pass. */
-    boolean isBursting;
-
     TeamQueue(Team definition) {
         this.definition = definition;
     }
@@ -101,25 +90,13 @@ final class TeamQueue {
      * The average corrects the threads held now by at most one grant. That suffices for shares of less than one query, and
      * does not punish a team for having used idle threads.
      */
-    void updateShare(AdmissionRequest runnableHead, double pooledShare) {
+    void updateShare(AdmissionRequest runnableHead) {
         long currentThreads = reservedThreads.getTotal();
         int headThreads = runnableHead.totalThreads;
         double threadCount = Math.clamp(averageThreads, (double) (currentThreads - headThreads), (double)
                         (currentThreads + headThreads))
                 + HEAD_THREADS_FACTOR * headThreads;
-        share = isBursting ? pooledShare : threadCount / getWeight();
-    }
-
-    void updateBurst(long nowMillis) {
-        isBursting = burstSinceMillis != NO_BURST && nowMillis - burstSinceMillis < MAX_BURST_MILLIS;
-    }
-
-    void updateBurstStart(long nowMillis) {
-        burstSinceMillis = findFirstShortRequest() == null ? NO_BURST : Math.min(burstSinceMillis, nowMillis);
-    }
-
-    double getWeight() {
-        return definition.settings().weight();
+        share = threadCount / definition.settings().weight();
     }
 
     void finishPass() {

@@ -22,7 +22,7 @@ public record LogEntry(
     public static final int CURRENT_FORMAT_VERSION = 3;
 
     /** Increases with each release that changes which tickets an admission pass selects, or their vectors. */
-    public static final int CURRENT_POLICY_VERSION = 3;
+    public static final int CURRENT_POLICY_VERSION = 2;
 
     /** Creates an entry that follows a pass without admissions. */
     public LogEntry(long clusterTimeMillis, long wallTimeMillis, List<LogRecord> records) {

@@ -46,7 +46,7 @@ public final class ClusterStateMachine {
             Catalog.INITIAL,
             List.of(),
             new CoordinatorRegistry.Snapshot(0, List.of()),
-            new AdmissionScheduler.Snapshot(Map.of(), 0, 0, Map.of(), 0, Map.of()),
+            new AdmissionScheduler.Snapshot(Map.of(), 0, 0, Map.of(), 0),
             new TicketRegistry.Snapshot(
                     0,
                     0,

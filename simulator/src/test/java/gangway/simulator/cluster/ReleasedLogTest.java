@@ -34,7 +34,7 @@ final class ReleasedLogTest {
 
     /** The state that only the admission policy writes. It may change with each release, and affects only later passes. */
     private static final String POLICY_FIELDS = "admissionPass\\.(isPending|lastAdmissions)"
-            + "|scheduler\\.(agedTicketId|nextAgingAtMillis|averageThreadsByTeam|lastPassAtMillis|burstSinceMillisByTeam)"
+            + "|scheduler\\.(agedTicketId|nextAgingAtMillis|averageThreadsByTeam|lastPassAtMillis)"
             + "|.*\\.(headSinceMillis|isSized|shortQueueAgeMillis)";
 
     record Recording(List<RecordedLog> logs) {}
