@@ -82,9 +82,10 @@ public final class CpuScheduler {
     }
 
     /** Starts a thread whose team has become light again while no slice ended. The worker calls it periodically. */
-    public void dispatchWaitingThread() {
+    public void onTick(boolean isMemoryScarce) {
         Carrier carrier;
         synchronized (lock) {
+            runQueue.setMemoryScarce(isMemoryScarce);
             carrier = assignNextThread(System.nanoTime());
         }
         LockSupport.unpark(carrier);

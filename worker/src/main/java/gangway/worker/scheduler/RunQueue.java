@@ -47,9 +47,15 @@ final class RunQueue<T> {
     private final List<TeamRunQueue<T>> runnableTeams = new ArrayList<>();
 
     private double currentVirtualNanos;
+    private boolean isMemoryScarce;
 
     RunQueue(int coreCount) {
         this.coreCount = coreCount;
+    }
+
+    /** While memory is scarce, a loan neither interrupts a quantum for a long query nor starts a second one of a team. */
+    void setMemoryScarce(boolean isScarce) {
+        isMemoryScarce = isScarce;
     }
 
     void addThread(T thread, TeamRunQueue<T> team, QueryDeadline query, long nowNanos) {
@@ -128,18 +134,18 @@ final class RunQueue<T> {
                 && team.getNextQuery().getRemainingQuantumNanos() <= LIGHT_QUANTUM_NANOS * coreCount / runnableTeams.size();
     }
 
-    /** A quantum that has begun is not interrupted, because its query holds memory. */
     private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
-        return !team.isNextThreadShort() && team.getNextQuery().getCommittedNanos() == 0 && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
+        return !team.isNextThreadShort() && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
     }
 
     /** A lender that has a short ticket in its own queue lends only to short queries that are running. */
     private @Nullable TeamRunQueue<T> findBorrower(TeamRunQueue<T> lender) {
+        boolean lendsToLongQueries = !lender.hasQueuedShortTicket() && !(isMemoryScarce && lender.getNextQuery().getCommittedNanos() > 0);
         TeamRunQueue<T> borrower = null;
         long earliestNanos = TeamRunQueue.NOT_URGENT;
         for (TeamRunQueue<T> team : runnableTeams) {
             long urgentSinceNanos = team.getUrgentSinceNanos();
-            if (urgentSinceNanos < earliestNanos && (team.isNextThreadShort() || !lender.hasQueuedShortTicket())) {
+            if (urgentSinceNanos < earliestNanos && (team.isNextThreadShort() || (lendsToLongQueries && !(isMemoryScarce && team.getPrecedingNanos() > 0)))) {
                 borrower = team;
                 earliestNanos = urgentSinceNanos;
             }

@@ -14,8 +14,6 @@ final class TeamRunQueue<T> {
     /** Bounds the effect of queries that stay blocked, such as idle cursors. */
     private static final long MAX_COMMITTED_NANOS = 1_000_000_000;
 
-    private static final long MAX_BORROWER_COMMITTED_NANOS = 150_000_000;
-
     private record Entry<T>(T thread, QueryDeadline query, long deadlineNanos) {}
 
     /** Whether the queries are those of the worker's warm-up, for which nobody waits. */
@@ -70,11 +68,13 @@ final class TeamRunQueue<T> {
      * quantum follows those that the team has begun, so a team whose query waits for other workers does not start another.
      */
     double getVirtualFinishNanos() {
+        return virtualNanos + (getPrecedingNanos() + getNextQuery().getRemainingQuantumNanos()) / weight;
+    }
+
+    /** Returns the rest of the quanta that the team has begun if its next query would begin another, and otherwise 0. */
+    long getPrecedingNanos() {
         QueryDeadline query = getNextQuery();
-        long quantumNanos = query.getRemainingQuantumNanos();
-        long precedingNanos =
-                quantumNanos == query.getCommittedNanos() ? 0 : Math.min(committedNanos, MAX_COMMITTED_NANOS);
-        return virtualNanos + (precedingNanos + quantumNanos) / weight;
+        return query.getRemainingQuantumNanos() == query.getCommittedNanos() ? 0 : Math.min(committedNanos, MAX_COMMITTED_NANOS);
     }
 
     QueryDeadline getNextQuery() {
@@ -91,8 +91,7 @@ final class TeamRunQueue<T> {
         if (query.isShort()) {
             return isWarmUp ? NOT_URGENT : query.getSubmittedAtNanos();
         }
-        // Loans must not start one large query after another while the first waits for other workers.
-        return query.getCommittedNanos() > 0 || committedNanos <= MAX_BORROWER_COMMITTED_NANOS ? shortTicketQueuedAtNanos : NOT_URGENT;
+        return shortTicketQueuedAtNanos;
     }
 
     void addThread(T thread, QueryDeadline query) {

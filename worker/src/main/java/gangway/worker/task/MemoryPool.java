@@ -55,6 +55,11 @@ public final class MemoryPool {
         return queriesByTeam.elementSet().stream().anyMatch(other -> !other.equals(team));
     }
 
+    /** Returns whether queries have borrowed half of the memory at which they spill. */
+    public boolean isHalfFull() {
+        return 2 * getBorrowedBytes() >= spillThresholdBytes;
+    }
+
     public long getBorrowedBytes() {
         return shared.getReservedBytes();
     }
