@@ -17,6 +17,9 @@ import picocli.CommandLine.Option;
 /** The {@code gangway worker} command. */
 @Command(name = "gangway worker", description = "Runs a worker in the foreground.")
 public final class WorkerMain extends NodeCommand {
+    /** The JDK's carriers beyond those that drivers can occupy after a contended lock, for spilling and other short tasks. */
+    private static final int SPARE_CARRIER_COUNT = 2;
+
     @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve.")
     private int threadCapacity = 256;
 
@@ -58,6 +61,8 @@ public final class WorkerMain extends NodeCommand {
             throw new StartupException(
                     "--memory is %s bytes, but the heap has only %s; raise -Xmx".formatted(memoryBytes, heapBytes));
         }
+        // The JDK reads this property when the first virtual thread is created.
+        System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
         OldGenerationLimiter.install();
         WorkerNode node = WorkerNode.start(config, options, CpuScheduler.start(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);

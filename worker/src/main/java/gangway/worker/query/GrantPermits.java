@@ -2,6 +2,7 @@ package gangway.worker.query;
 
 import gangway.control.ticket.WorkerGrant;
 import gangway.rpc.query.TaskAssignment;
+import gangway.worker.scheduler.ScheduledThread;
 import gangway.worker.task.ThreadPermits;
 import java.util.HashMap;
 import java.util.List;
@@ -41,8 +42,8 @@ final class GrantPermits implements ThreadPermits {
     }
 
     @Override
-    public void acquirePermit() {
-        permits.acquireUninterruptibly();
+    public void acquirePermit(ScheduledThread caller) {
+        caller.runBlocking(permits::acquireUninterruptibly);
         peakCount.accumulateAndGet(grant.threadCount() - permits.availablePermits(), Math::max);
         threads.addRunningThreads(grant, 1);
     }

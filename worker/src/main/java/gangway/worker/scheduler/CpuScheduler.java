@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The threads of light teams run on foreground carriers, and all others on background carriers, which have a lower
  * priority in the kernel. A foreground thread does not wait for a background thread's next checkpoint: it starts at
  * once, the kernel preempts the other, and that one yields its core when it can.
- *
- * <p>No virtual thread may unmount while it waits for {@link #lock}, because continuing it needs that lock too. The JDK
- * pins the caller of {@link #submitThread}, and nothing else that a virtual thread calls takes the lock.
  */
 public final class CpuScheduler {
     /** A typical task. Even a rough value works, because a slow worker collects more threads. */
@@ -37,9 +34,6 @@ public final class CpuScheduler {
     private final CarrierPool foreground = new CarrierPool();
     private final CarrierPool background = new CarrierPool();
 
-    /** The threads that have been woken to take a contended lock. Until they run, its other waiters stay asleep. */
-    private final Queue<ScheduledThread> lockSuccessors = new ArrayDeque<>();
-
     private final AtomicInteger queuedThreadCount = new AtomicInteger();
 
     private CpuScheduler(int coreCount) {
@@ -51,7 +45,7 @@ public final class CpuScheduler {
     /** Starts all carriers, because one that a background carrier started later would inherit its priority. */
     public static CpuScheduler start(int coreCount) {
         CpuScheduler scheduler = new CpuScheduler(coreCount);
-        scheduler.foreground.startCarriers(scheduler, coreCount + 2, /* isBackground= */ false);
+        scheduler.foreground.startCarriers(scheduler, coreCount + 1, /* isBackground= */ false);
         scheduler.background.startCarriers(scheduler, coreCount, /* isBackground= */ true);
         return scheduler;
     }
@@ -114,8 +108,14 @@ public final class CpuScheduler {
         LockSupport.unpark(carrier);
     }
 
+    /** Charges a slice that held no core. */
+    void chargeSlice(CpuAccount account, Slice slice) {
+        synchronized (lock) {
+            runQueue.chargeSlice(account.team, account.deadline, slice);
+        }
+    }
+
     void finishSlice(Carrier caller, ScheduledThread thread, Slice slice) {
-        thread.chargeSlice(slice);
         Carrier carrier;
         synchronized (lock) {
             runQueue.chargeSlice(thread.account.team, thread.account.deadline, slice);
@@ -135,21 +135,13 @@ public final class CpuScheduler {
 
     private void enqueueThread(ScheduledThread thread, long nowNanos) {
         queuedThreadCount.incrementAndGet();
-        if (thread.isAtSchedulingPoint()) {
-            runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
-        } else {
-            lockSuccessors.add(thread);
-        }
+        runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
     }
 
     /** Returns the carrier that got a thread, which the caller wakes after it has released the lock. */
     private @Nullable Carrier assignNextThread(long nowNanos) {
         for (CpuAccount account = closedAccounts.poll(); account != null; account = closedAccounts.poll()) {
             account.team.finishQuery(account.deadline, nowNanos);
-        }
-        // One carrier is kept for successors, since every running thread may be pinned and waiting behind one.
-        if (!lockSuccessors.isEmpty() && foreground.hasIdleCarrier()) {
-            return assignCarrier(lockSuccessors.remove(), foreground);
         }
         // Light teams together may run one thread more than any one of them, whose steps may have no checkpoints.
         ScheduledThread thread = foreground.getBusyCount() <= coreCount ? runQueue.pollLightThread(nowNanos) : null;

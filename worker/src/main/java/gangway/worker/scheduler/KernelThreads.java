@@ -1,7 +1,7 @@
 package gangway.worker.scheduler;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -12,20 +12,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Linux system calls for the calling platform thread, or for the carrier of the calling virtual thread. */
 final class KernelThreads {
-    static final long TIMESPEC_BYTES = 2 * Long.BYTES;
-
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
     private static final MethodHandle CLOCK_GETTIME =
-            linkFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG));
+            linkFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
     private static final MethodHandle NICE = linkFunction("nice", FunctionDescriptor.ofVoid(JAVA_INT));
-
-    static {
-        // The first call takes locks of the JDK. A carrier would deadlock there behind the thread that it has just
-        // unmounted.
-        try (Arena arena = Arena.ofConfined()) {
-            var _ = readCpuNanos(arena.allocate(TIMESPEC_BYTES, Long.BYTES));
-        }
-    }
 
     private KernelThreads() {}
 
@@ -38,19 +28,20 @@ final class KernelThreads {
         }
     }
 
-    /** Returns the thread's CPU time. {@code timespec} is a native buffer of {@link #TIMESPEC_BYTES}. */
-    static long readCpuNanos(MemorySegment timespec) {
+    /** Returns the thread's CPU time. */
+    static long readCpuNanos() {
+        long[] timespec = new long[2];
         try {
-            CLOCK_GETTIME.invokeExact(CLOCK_THREAD_CPUTIME_ID, timespec.address());
+            CLOCK_GETTIME.invokeExact(CLOCK_THREAD_CPUTIME_ID, MemorySegment.ofArray(timespec));
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call clock_gettime", failure);
         }
-        return TimeUnit.SECONDS.toNanos(timespec.getAtIndex(JAVA_LONG, 0)) + timespec.getAtIndex(JAVA_LONG, 1);
+        return TimeUnit.SECONDS.toNanos(timespec[0]) + timespec[1];
     }
 
     @SuppressWarnings("restricted") // conf/jvm.options enables native access.
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, Linker.Option.critical(/* allowHeapAccess= */ true));
     }
 }

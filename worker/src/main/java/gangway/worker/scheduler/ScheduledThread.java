@@ -3,12 +3,17 @@ package gangway.worker.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A virtual thread that runs only while it holds a core, which it releases whenever it blocks. Other threads may call
  * only {@link #start} and {@link #resume}.
+ *
+ * <p>The exception is a thread that is woken to take a contended lock. Until it runs, the lock's other waiters sleep, and
+ * they may include a carrier or the holder of the scheduler's lock. It therefore continues on the JDK's scheduler, without
+ * a core, up to its next checkpoint or wait.
  */
 public final class ScheduledThread {
     /** A call that waits for another thread or node. */
@@ -32,14 +37,18 @@ public final class ScheduledThread {
     private final CpuScheduler scheduler;
     private final Thread thread;
     private final AtomicBoolean isResumePending = new AtomicBoolean();
+
+    // A slice without a core can start before the previous slice is added to these.
+    private final AtomicLong cpuNanos = new AtomicLong();
+    private final AtomicLong runningNanos = new AtomicLong();
+
     private @Nullable Runnable continuation;
-    private @Nullable Carrier carrier;
+    private @Nullable SliceClock clock;
+    private boolean isBackground;
     private boolean isAtSchedulingPoint = true;
     private long sliceStartNanos;
     private long sliceEndNanos;
     private long nextGrowthAtNanos;
-    private long cpuNanos;
-    private long runningNanos;
 
     ScheduledThread(CpuScheduler scheduler, CpuAccount account, Runnable body) {
         this.scheduler = scheduler;
@@ -63,7 +72,6 @@ public final class ScheduledThread {
     @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields returns to its own scheduler.
     public boolean passCheckpoint() {
         long nowNanos = System.nanoTime();
-        boolean isBackground = requireNonNull(carrier).isBackground;
         int availableCoreCount = scheduler.countAvailableCores(isBackground);
         if (nowNanos - sliceEndNanos >= 0 || (isBackground && availableCoreCount < 0)) {
             isAtSchedulingPoint = true;
@@ -93,7 +101,7 @@ public final class ScheduledThread {
         }
     }
 
-    /** Runs {@code call}, after whose wait the thread needs its turn again. */
+    /** Runs {@code call}, after whose wait the thread needs its turn again. It must take no lock that other queries share. */
     public <E extends Exception> void runBlocking(BlockingCall<E> call) throws E {
         isAtSchedulingPoint = true;
         try {
@@ -104,43 +112,40 @@ public final class ScheduledThread {
     }
 
     public long getCpuNanos() {
-        return cpuNanos + requireNonNull(carrier).readSliceCpuNanos(System.nanoTime());
+        return cpuNanos.get() + requireNonNull(clock).readCpuNanos(System.nanoTime());
     }
 
     /** Returns the time for which the thread has held a core. Unlike {@link #getCpuNanos}, it needs no system call. */
     public long getRunningNanos() {
-        return runningNanos + System.nanoTime() - sliceStartNanos;
+        return runningNanos.get() + System.nanoTime() - sliceStartNanos;
     }
 
-    /** Returns false if the thread has stopped at a contended lock, where others may be queued behind it. */
-    boolean isAtSchedulingPoint() {
-        return isAtSchedulingPoint;
-    }
-
-    /** Runs the thread on the calling carrier until it blocks, yields or exits. */
-    void runSlice(Carrier caller, long nowNanos) {
-        carrier = caller;
-        sliceStartNanos = nowNanos;
-        // A thread that continues out of turn, in order to take a lock, does so only until its next checkpoint.
-        sliceEndNanos = nowNanos + (isAtSchedulingPoint ? TIME_SLICE_NANOS : 0);
-        nextGrowthAtNanos = nowNanos + GROWTH_INTERVAL_NANOS;
+    /** Runs the thread on the calling platform thread until it blocks, yields or exits. */
+    Slice runSlice(SliceClock callerClock, boolean isCallerBackground) {
+        long startNanos = System.nanoTime();
+        clock = callerClock;
+        isBackground = isCallerBackground;
+        sliceStartNanos = startNanos;
+        sliceEndNanos = startNanos + (isAtSchedulingPoint ? TIME_SLICE_NANOS : 0);
+        nextGrowthAtNanos = startNanos + GROWTH_INTERVAL_NANOS;
         requireNonNull(continuation).run();
-    }
-
-    void chargeSlice(Slice slice) {
-        cpuNanos += slice.cpuNanos();
-        runningNanos += slice.elapsedNanos();
+        Slice slice = callerClock.endSlice(startNanos);
+        cpuNanos.addAndGet(slice.cpuNanos());
+        runningNanos.addAndGet(slice.elapsedNanos());
+        return slice;
     }
 
     private void submitContinuation(Runnable task) {
         if (continuation == null) {
             continuation = task;
         }
-        if (task.equals(continuation)) {
-            scheduler.submitThread(this);
-        } else {
+        if (!task.equals(continuation)) {
             // It belongs to a virtual thread that this one has created.
             VirtualThreads.DEFAULT_EXECUTOR.execute(task);
+        } else if (isAtSchedulingPoint) {
+            scheduler.submitThread(this);
+        } else {
+            VirtualThreads.DEFAULT_EXECUTOR.execute(() -> scheduler.chargeSlice(account, runSlice(new SliceClock(), /* isCallerBackground= */ false)));
         }
     }
 }

@@ -131,7 +131,7 @@ public final class DriverThread implements DriverContext, Waiter {
     }
 
     private void acquirePermit() {
-        thread.runBlocking(permits::acquirePermit);
+        permits.acquirePermit(thread);
         permitSliceEndNanos = thread.getRunningNanos() + PERMIT_SLICE_NANOS;
     }
 

@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import gangway.worker.scheduler.ScheduledThread;
+
 /** The threads of one grant on this worker. A driver works only while it holds a permit. Thread-safe. */
 public interface ThreadPermits {
     /**
@@ -11,7 +13,7 @@ public interface ThreadPermits {
     boolean hasWaitingDriver();
 
     /** Waits for a permit, in order of arrival. */
-    void acquirePermit();
+    void acquirePermit(ScheduledThread caller);
 
     void releasePermit();
 }
