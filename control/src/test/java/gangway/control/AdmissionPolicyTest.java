@@ -5,7 +5,6 @@ import static gangway.control.ticket.TicketState.QUEUED;
 import static gangway.control.ticket.TicketState.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import gangway.control.protocol.Admission;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
@@ -16,6 +15,7 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Admission;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.Outcome;
@@ -33,8 +33,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class AdmissionPolicyTest {
     /** Each worker has a floor of 2 threads, and 8 others. */
@@ -322,10 +320,14 @@ final class AdmissionPolicyTest {
 
     @Test
     void refusesLogWhoseDecisionsDifferUnderTheSamePolicyVersion() {
-        ClusterStateMachine replica = new ClusterStateMachine(cluster.manager.getState().createSnapshot());
-        LogEntry entry = new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, List.of(new Admission(7, 1, false)));
+        ClusterStateMachine replica =
+                new ClusterStateMachine(cluster.manager.getState().createSnapshot());
+        LogEntry entry =
+                new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, List.of(new Admission(7, 1, false)));
 
-        assertThatIllegalStateException().isThrownBy(() -> replica.applyEntry(entry)).withMessageContaining("ticketId=7");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> replica.applyEntry(entry))
+                .withMessageContaining("ticketId=7");
     }
 
     @Test

@@ -119,7 +119,9 @@ public final class WorkerNode implements AutoCloseable {
         node.endpoint.start();
         node.timer.schedulePeriodic(PeerConnector.CONNECT_INTERVAL, connector::openConnections);
         node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), node.queries::onControlTick);
-        node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), () -> scheduler.onTick(/* isMemoryScarce= */ node.memoryPool.isHalfFull()));
+        node.timer.schedulePeriodic(
+                Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS),
+                () -> scheduler.onTick(/* isMemoryScarce= */ node.memoryPool.isHalfFull()));
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
         node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
         return node;

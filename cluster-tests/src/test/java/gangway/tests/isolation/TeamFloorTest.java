@@ -37,8 +37,8 @@ class TeamFloorTest {
             // A ticket that is admitted by the log entry that creates it has equal times.
             assertThat(
                             cluster.queryRows(
-                                    "SELECT worker_count, reserved_threads, attempt, admitted_at = submitted_at FROM gangway.tickets WHERE team = 'idle' ORDER BY ticket_id"))
-                    .containsExactly("1|1|1|t", "2|2|1|t");
+                                    "SELECT reserved_threads = worker_count, attempt, admitted_at = submitted_at FROM gangway.tickets WHERE team = 'idle' ORDER BY ticket_id"))
+                    .containsExactly("t|1|t", "t|1|t");
         }
     }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.WorkerGrant;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,8 +61,8 @@ public final class CpuScheduler {
     /** Opens the account of a query whose estimated CPU time on each of its workers is {@code estimatedCpuNanos}. */
     public CpuAccount openAccount(WorkerGrant grant, long estimatedCpuNanos, int workerCount) {
         long nowNanos = System.nanoTime();
-        TeamRunQueue<ScheduledThread> team =
-                teamsByName.computeIfAbsent(grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.isEmpty(), nowNanos));
+        TeamRunQueue<ScheduledThread> team = teamsByName.computeIfAbsent(
+                grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.isEmpty(), nowNanos));
         team.updateStatus(grant.teamWeight(), MILLISECONDS.toNanos(grant.shortQueueAgeMillis()), nowNanos);
         return new CpuAccount(
                 this,

@@ -1,9 +1,8 @@
 package gangway.worker.scheduler;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -42,6 +41,9 @@ final class KernelThreads {
     @SuppressWarnings("restricted") // conf/jvm.options enables native access.
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, Linker.Option.critical(/* allowHeapAccess= */ true));
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                descriptor,
+                Linker.Option.critical(/* allowHeapAccess= */ true));
     }
 }

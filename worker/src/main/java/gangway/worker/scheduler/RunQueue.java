@@ -60,7 +60,9 @@ final class RunQueue<T> {
 
     void addThread(T thread, TeamRunQueue<T> team, QueryDeadline query, long nowNanos) {
         if (team.isEmpty()) {
-            double creditNanos = nowNanos - team.paidAtNanos > 0 ? 0 : coreCount * Math.min(CREDIT_PER_WEIGHT_NANOS * team.getWeight(), MAX_CREDIT_NANOS);
+            double creditNanos = nowNanos - team.paidAtNanos > 0
+                    ? 0
+                    : coreCount * Math.min(CREDIT_PER_WEIGHT_NANOS * team.getWeight(), MAX_CREDIT_NANOS);
             team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - creditNanos / team.getWeight());
             long idleNanos = Math.clamp(nowNanos - team.paidAtNanos, 0, MAX_LENT_NANOS);
             team.loansExpireAtNanos = Math.max(nowNanos, team.loansExpireAtNanos - LOAN_EXPIRY_FACTOR * idleNanos);
@@ -83,7 +85,9 @@ final class RunQueue<T> {
     T pollLightThread(long nowNanos) {
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
-            if (isLight(team, nowNanos) && team.runningCount < coreCount && (next == null || team.paidAtNanos < next.paidAtNanos)) {
+            if (isLight(team, nowNanos)
+                    && team.runningCount < coreCount
+                    && (next == null || team.paidAtNanos < next.paidAtNanos)) {
                 next = team;
             }
         }
@@ -131,7 +135,8 @@ final class RunQueue<T> {
         return team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS
                 && !team.isWarmUp
                 && !team.hasQueuedShortTicket()
-                && team.getNextQuery().getRemainingQuantumNanos() <= LIGHT_QUANTUM_NANOS * coreCount / runnableTeams.size();
+                && team.getNextQuery().getRemainingQuantumNanos()
+                        <= LIGHT_QUANTUM_NANOS * coreCount / runnableTeams.size();
     }
 
     private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
@@ -140,12 +145,15 @@ final class RunQueue<T> {
 
     /** A lender that has a short ticket in its own queue lends only to short queries that are running. */
     private @Nullable TeamRunQueue<T> findBorrower(TeamRunQueue<T> lender) {
-        boolean lendsToLongQueries = !lender.hasQueuedShortTicket() && !(isMemoryScarce && lender.getNextQuery().getCommittedNanos() > 0);
+        boolean lendsToLongQueries = !lender.hasQueuedShortTicket()
+                && !(isMemoryScarce && lender.getNextQuery().getCommittedNanos() > 0);
         TeamRunQueue<T> borrower = null;
         long earliestNanos = TeamRunQueue.NOT_URGENT;
         for (TeamRunQueue<T> team : runnableTeams) {
             long urgentSinceNanos = team.getUrgentSinceNanos();
-            if (urgentSinceNanos < earliestNanos && (team.isNextThreadShort() || (lendsToLongQueries && !(isMemoryScarce && team.getPrecedingNanos() > 0)))) {
+            if (urgentSinceNanos < earliestNanos
+                    && (team.isNextThreadShort()
+                            || (lendsToLongQueries && !(isMemoryScarce && team.getPrecedingNanos() > 0)))) {
                 borrower = team;
                 earliestNanos = urgentSinceNanos;
             }

@@ -145,7 +145,8 @@ public final class ScheduledThread {
         } else if (isAtSchedulingPoint) {
             scheduler.submitThread(this);
         } else {
-            VirtualThreads.DEFAULT_EXECUTOR.execute(() -> scheduler.chargeSlice(account, runSlice(new SliceClock(), /* isCallerBackground= */ false)));
+            VirtualThreads.DEFAULT_EXECUTOR.execute(
+                    () -> scheduler.chargeSlice(account, runSlice(new SliceClock(), /* isCallerBackground= */ false)));
         }
     }
 }

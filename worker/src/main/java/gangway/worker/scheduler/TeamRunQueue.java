@@ -74,7 +74,9 @@ final class TeamRunQueue<T> {
     /** Returns the rest of the quanta that the team has begun if its next query would begin another, and otherwise 0. */
     long getPrecedingNanos() {
         QueryDeadline query = getNextQuery();
-        return query.getRemainingQuantumNanos() == query.getCommittedNanos() ? 0 : Math.min(committedNanos, MAX_COMMITTED_NANOS);
+        return query.getRemainingQuantumNanos() == query.getCommittedNanos()
+                ? 0
+                : Math.min(committedNanos, MAX_COMMITTED_NANOS);
     }
 
     QueryDeadline getNextQuery() {
