@@ -29,6 +29,20 @@ final class MemoryAccountingTest {
     private final TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
 
     @Test
+    void leavesMemoryForTheBuffersOfSeveralDriversWithoutHoldingIt() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        host.memory.softLimit = 16 << 20;
+        TaskResources resources = new TaskResources(host);
+        resources.addDriver();
+        resources.addDriver();
+        MemoryReservation table = resources.createReservation();
+
+        assertThat(table.tryResize(12 << 20)).isTrue();
+        assertThat(table.tryResize(13 << 20)).isFalse();
+        assertThat(host.memory.usedBytes).isEqualTo(12 << 20);
+    }
+
+    @Test
     void countsManySmallStructuresTogether() {
         try (TaskResources resources = new TaskResources(host)) {
             List<MemoryReservation> reservations =

@@ -13,17 +13,15 @@ final class TaskMemory {
     private static final long FREE_BYTES_PER_DRIVER = 1 << 20;
 
     /**
-     * Reserved with the first large structure, so that the buffers that emit or spill it do not find the memory taken. The
-     * first driver relies on the margin between the quota's limits instead.
+     * A large structure grows only if this much stays free, for the buffers that emit or spill it. The first driver relies on
+     * the margin between the quota's limits instead.
      */
-    private static final long PREPAID_BYTES_PER_DRIVER = 2 << 20;
+    private static final long SLACK_BYTES_PER_DRIVER = 4 << 20;
+
+    private static final long MAX_SLACK_BYTES = 12 << 20;
 
     private final TaskContext context;
     private int driverCount;
-
-    /** The least charge for the remainders. */
-    private long prepaidBytes;
-
     private long reservedBytes;
     /** Negative while free bytes are left. */
     private long remainderBytes;
@@ -39,13 +37,14 @@ final class TaskMemory {
 
     synchronized boolean tryReserve(long byteCount, boolean mayOverdraw) {
         Quota quota = context.getMemoryQuota();
-        long newPrepaidBytes = mayOverdraw ? prepaidBytes : Math.max(0, driverCount - 1) * PREPAID_BYTES_PER_DRIVER;
-        long increase = byteCount + Math.max(0, newPrepaidBytes - computeCharge(remainderBytes));
-        if (!(mayOverdraw ? quota.tryOverdraw(increase) : quota.tryReserve(increase))) {
+        long slackBytes = mayOverdraw ? 0 : Math.clamp((driverCount - 1) * SLACK_BYTES_PER_DRIVER, 0, MAX_SLACK_BYTES);
+        if (!(mayOverdraw ? quota.tryOverdraw(byteCount) : quota.tryReserve(byteCount + slackBytes))) {
             return false;
         }
-        reservedBytes += increase;
-        prepaidBytes = newPrepaidBytes;
+        if (slackBytes > 0) {
+            quota.release(slackBytes);
+        }
+        reservedBytes += byteCount;
         return true;
     }
 
@@ -70,7 +69,7 @@ final class TaskMemory {
         remainderBytes = 0;
     }
 
-    private long computeCharge(long byteCount) {
-        return Math.max(prepaidBytes, byteCount) & -GRANULE_BYTES;
+    private static long computeCharge(long remainderBytes) {
+        return Math.max(0, remainderBytes) & -GRANULE_BYTES;
     }
 }
