@@ -36,6 +36,7 @@ public final class ScheduledThread {
 
     private final CpuScheduler scheduler;
     private final Thread thread;
+    private final Runnable sliceWithoutCore;
     private final AtomicBoolean isResumePending = new AtomicBoolean();
 
     // A slice without a core can start before the previous slice is added to these.
@@ -53,6 +54,8 @@ public final class ScheduledThread {
     ScheduledThread(CpuScheduler scheduler, CpuAccount account, Runnable body) {
         this.scheduler = scheduler;
         this.account = account;
+        sliceWithoutCore =
+                () -> scheduler.chargeSlice(account, runSlice(new SliceClock(), /* isCallerBackground= */ false));
         thread = VirtualThreads.createThread(this::submitContinuation, () -> {
             isAtSchedulingPoint = false;
             body.run();
@@ -135,6 +138,7 @@ public final class ScheduledThread {
         return slice;
     }
 
+    /** One JDK thread submits all successors of monitors, so their path must take no lock and link no class or lambda. */
     private void submitContinuation(Runnable task) {
         if (continuation == null) {
             continuation = task;
@@ -145,8 +149,7 @@ public final class ScheduledThread {
         } else if (isAtSchedulingPoint) {
             scheduler.submitThread(this);
         } else {
-            VirtualThreads.DEFAULT_EXECUTOR.execute(
-                    () -> scheduler.chargeSlice(account, runSlice(new SliceClock(), /* isCallerBackground= */ false)));
+            VirtualThreads.DEFAULT_EXECUTOR.execute(sliceWithoutCore);
         }
     }
 }
