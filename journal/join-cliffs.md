@@ -31,7 +31,10 @@ Each row names the change that altered the query's plan.
 
 ## Decision
 
-All are kept. `DistributedAnswerTest` generates these forms. Its DuckDB now runs without the optimizer, which returned wrong rows for
+A third set of 27 queries was written afterwards and run once, at 1a216f6a: the geometric mean was 0.36, and the worst ratio 1.6. DuckDB
+did not finish one of them, which counts as 12 s.
+
+All changes are kept. `DistributedAnswerTest` generates these forms. Its DuckDB now runs without the optimizer, which returned wrong rows for
 `EXISTS` with `<>` on a NULL.
 
 Still slow, against DuckDB on one thread:

@@ -45,6 +45,7 @@ half of its saving. In one statement above it passed 3.27 million of 6 million r
 | A restricted source costs only the rows that remain. | TPC-H q20 went from 24 to 43 ms elapsed. Half of the scan's work is now counted regardless. |
 | Inferred ranges help every input. | On a replicated dimension they made each query's table different, so the cache missed. They are no longer added there. |
 | A reference to a `WITH` item is selective only if it is joined directly with a filtered table. | TPC-DS q64 went from 21 to 32 ms elapsed, because its item was stored whole. Chains of joins now count. |
+| The range of text ids pays too (1a216f6a). | It removed 71% of a shuffle, but 345 became only 327: finding and testing the bounds costs as much. Removed. |
 | Restricting a dimension saves only its own rows. | TPC-DS q2 took 117 against 46 in 0.2.0, because a year no longer reached the sales. Counting the rows that it joins gave 36. |
 | Both filters may select the same rows, so the larger estimate is safe. | That holds for two dates, not for a date and a name: TPC-H q20 lost its semi join and took 147 instead of 28. |
 | A stored source costs one stage. | It also serializes two branches: TPC-DS q64 had 17 phases instead of 7. It now costs four stages. |

@@ -236,8 +236,6 @@ final class JoinAssembler {
             return input;
         }
         double laterWork = Costs.estimateHashJoin(0, input.rowCount(), input.getRowBytes())
-                + input.context()
-                        .estimateTextHashing(Lists.transform(condition.keys(), KeyPair::build), input.rowCount())
                 + (isMoved ? 2 * Costs.estimateTransfer(input.rowCount(), input.getRowBytes()) : 0);
         Subplan restricted = input;
         for (KeyPair key : condition.getPartitionKeys()) {

@@ -1,13 +1,11 @@
 package gangway.planner.physical;
 
-import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
-import gangway.expression.value.Integers;
 import gangway.plan.node.ColumnDomain;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
@@ -38,10 +36,6 @@ record KeyRange(BoundScan scan, int columnIndex, Supplier<Subplan> values) {
 
     private static final double SCAN_TASK_WORK = 300_000;
 
-    static boolean isIdType(TypeKind kind) {
-        return Integers.isInteger(kind) || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR;
-    }
-
     /**
      * Returns {@code input}, without the rows whose {@code key} lies outside the range of {@code otherKey} if that is likely to pay off.
      *
@@ -64,7 +58,6 @@ record KeyRange(BoundScan scan, int columnIndex, Supplier<Subplan> values) {
                                 context.estimateValues(otherKey).distinctCount())
                         / context.estimateGroups(List.of(key), input.rowCount()));
         double addedWork = source.scan.work()
-                + context.estimateTextHashing(List.of(otherKey), source.scan.rowCount())
                 + 2 * Costs.STAGE_WORK
                 + SCAN_TASK_WORK * Math.min(source.scan.shards().cardinality(), context.getWorkerCount());
         return CORRELATION_PROBABILITY * (1 - remainingFraction) * (input.work() + laterWork) > addedWork

@@ -179,7 +179,7 @@ final class PlanContext {
         keyRangesByColumn.put(column, range);
     }
 
-    /** Returns null unless {@code key} is an integer or text column of a sharded table. */
+    /** Returns null unless {@code key} is an integer column of a sharded table. */
     @Nullable
     KeyRange findKeyRange(Expression key) {
         return keyRangesByColumn.get(key);

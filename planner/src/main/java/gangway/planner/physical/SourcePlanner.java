@@ -8,6 +8,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.value.Integers;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
@@ -84,7 +85,7 @@ final class SourcePlanner {
         planned.plan().restrictEstimates(planned.resolveFields(predicate));
         for (int index = 0; index < fields.size(); index++) {
             ColumnReference field = fields.get(index);
-            if (KeyRange.isIdType(field.type().kind())
+            if (Integers.isInteger(field.type().kind())
                     && !table.isReplicated()
                     && !template.readsRowId()
                     && !FunctionRegistry.isVolatile(predicate)) {
