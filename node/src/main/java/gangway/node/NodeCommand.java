@@ -20,6 +20,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -122,12 +123,12 @@ public abstract class NodeCommand implements Callable<Integer> {
                 .setDefaultValueProvider(new OptionDefaults(environment));
     }
 
-    /** Makes a command parse node addresses, and report an operator's mistake or an I/O error in one line. */
+    /** Makes a command parse node addresses, and report an operator's mistake, an I/O error or a server's error in one line. */
     public static CommandLine configureCommandLine(CommandLine commandLine) {
         commandLine.registerConverter(NodeAddress.class, NodeAddress::parse);
         return commandLine.setExecutionExceptionHandler((exception, failedCommand, _) -> {
             Exception cause = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
-            if (!(cause instanceof StartupException || cause instanceof IOException)) {
+            if (!(cause instanceof StartupException || cause instanceof IOException || cause instanceof SQLException)) {
                 throw exception;
             }
             // The message of a FileSystemException may be only a path.
