@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.expression.ComparisonOperator;
@@ -16,6 +18,7 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.plan.OperatorStatistics;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -52,6 +55,17 @@ final class MemoryAccountingTest {
             assertThat(host.memory.usedBytes).isBetween(120L << 20, 125L << 20);
             reservations.forEach(MemoryReservation::release);
             assertThat(host.memory.usedBytes).isZero();
+        }
+    }
+
+    @Test
+    void reportsAFailedSpillAsAFullDisk() {
+        host.spillDirectory = Path.of("/dev/full");
+        try (TaskResources resources = new TaskResources(host)) {
+            assertThatThrownBy(resources::createSpillFile)
+                    .isInstanceOfSatisfying(
+                            SqlException.class,
+                            exception -> assertThat(exception.getState()).isEqualTo(SqlState.DISK_FULL));
         }
     }
 

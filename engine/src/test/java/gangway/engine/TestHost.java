@@ -123,6 +123,7 @@ class TestHost implements TaskContext {
 
     final TestQuota memory = new TestQuota(SqlState.OUT_OF_MEMORY);
     final TestQuota disk = new TestQuota(SqlState.DISK_FULL);
+    Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
     final AtomicLong readRowCount = new AtomicLong();
     long spilledBytes;
 
@@ -244,7 +245,7 @@ class TestHost implements TaskContext {
 
     @Override
     public Path getSpillDirectory() {
-        return Path.of(System.getProperty("java.io.tmpdir"));
+        return spillDirectory;
     }
 
     private static boolean mayContainKey(KeyFilter filter, DataType type, Object value) {

@@ -2,6 +2,7 @@ package gangway.storage;
 
 import com.google.common.math.LongMath;
 import gangway.columnar.Buffers;
+import gangway.columnar.ExactDivisor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +67,11 @@ final class IntegerBlockEncoder {
     }
 
     private static void convertToDistances(long[] values, int count, long minimum, long step) {
-        int shift = Long.numberOfTrailingZeros(step);
-        long inverse = invertOddPart(step);
         for (int index = 0; index < count; index++) {
-            values[index] = ((values[index] - minimum) >>> shift) * inverse;
+            values[index] -= minimum;
+        }
+        if (step != 1) {
+            ExactDivisor.of(step).divideValues(values, count, values);
         }
     }
 
@@ -87,28 +89,18 @@ final class IntegerBlockEncoder {
         return step;
     }
 
-    /** The multiplication permutes all 64-bit integers, and maps exactly the multiples of {@code step} to their quotients. */
     private static int findNonMultiple(long[] values, int startIndex, int count, long minimum, long step) {
-        int shift = Long.numberOfTrailingZeros(step);
-        long inverse = invertOddPart(step);
+        ExactDivisor divisor = ExactDivisor.of(step);
         long maxQuotient = Long.divideUnsigned(-1, step);
         int index = startIndex;
         while (index < count
-                && Long.compareUnsigned(Long.rotateRight((values[index] - minimum) * inverse, shift), maxQuotient)
+                && Long.compareUnsigned(
+                                Long.rotateRight((values[index] - minimum) * divisor.inverse(), divisor.shift()),
+                                maxQuotient)
                         <= 0) {
             index++;
         }
         return index;
-    }
-
-    /** Returns the inverse modulo 2^64 of the odd part of {@code step}. Each Newton iteration doubles the correct bits. */
-    private static long invertOddPart(long step) {
-        long odd = step >>> Long.numberOfTrailingZeros(step);
-        long inverse = odd;
-        while (odd * inverse != 1) {
-            inverse *= 2 - odd * inverse;
-        }
-        return inverse;
     }
 
     private static long findUnusedValue(long[] values, int count) {

@@ -123,9 +123,10 @@ final class CoordinatorOverloads {
                         100,
                         "SELECT " + "(".repeat(17) + "id" + " BETWEEN 1 AND 2)::int".repeat(17) + " FROM orders t%s_"
                                 + clientIndex + " WHERE id = 7"));
+        String largeRead = "SELECT count(*) FROM orders WHERE reference = '" + "x".repeat(20 << 20) + "'";
         overloads.addClient("large reads with request ids", 5, (statement, clientIndex) -> {
             statement.execute("SET gangway.request_id = 'read %s'".formatted(clientIndex));
-            statement.execute("SELECT count(*) FROM orders WHERE reference = '" + "x".repeat(20 << 20) + "'");
+            statement.execute(largeRead);
         });
         overloads.addSizedSql(
                 "folding of large constants",

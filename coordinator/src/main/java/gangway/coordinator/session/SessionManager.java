@@ -129,6 +129,7 @@ public final class SessionManager {
                             session.createCatalogView(catalog, settings)));
         } finally {
             session.endRequest();
+            session.getTransaction().releaseMemory();
         }
     }
 

@@ -106,6 +106,12 @@ public final class Transaction {
         settings = newSettings;
     }
 
+    /** Ends the accounting of a detached statement, whose ticket takes over its changes. */
+    public void releaseMemory() {
+        allocation.close();
+        settingsAllocation.close();
+    }
+
     long getDefinitionBytes() {
         return definitionBytes;
     }

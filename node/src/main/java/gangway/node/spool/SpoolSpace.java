@@ -36,7 +36,7 @@ public record SpoolSpace(SharedResource memory, SharedResource backlog, SharedRe
                 createMemory("page memory", memoryBytes),
                 createMemory(
                         "memory for pages that wait for the disk",
-                        Runtime.getRuntime().maxMemory() / 8),
+                        Runtime.getRuntime().maxMemory() / 4),
                 new SharedResource(createDiskLimits(diskBytes)),
                 directory);
     }

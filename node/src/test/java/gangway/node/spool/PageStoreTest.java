@@ -71,6 +71,16 @@ class PageStoreTest {
     }
 
     @Test
+    void restoresTheDiskQuotaOnceSpaceIsFree() {
+        SpoolSpace space = new SpoolSpace(0, 0, directory);
+
+        space.updateDiskQuota();
+
+        long freeBytes = directory.toFile().getUsableSpace();
+        assertThat(space.disk().getLimits().capacityBytes()).isBetween(freeBytes / 4, freeBytes * 3 / 4);
+    }
+
+    @Test
     void refusesPagesWhileTheTeamFillsTheBacklog() {
         SpoolSpace space = new SpoolSpace(0, 1_000_000, directory);
         space.openAccounts(OWNER).backlog().reserve(space.backlog().getLimits().capacityBytes());
