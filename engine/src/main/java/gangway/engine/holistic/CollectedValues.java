@@ -108,6 +108,7 @@ public final class CollectedValues {
             }
         }
         skippedEntries.absorbRows(other.skippedEntries);
+areValuesPrimitive &= other.areValuesPrimitive;
         if (values instanceof DistinctValues distinct) {
             distinct.absorbLogs((DistinctValues) other.values, groupMap);
         }
@@ -251,28 +252,7 @@ public final class CollectedValues {
     private void addEntries(int[] groups, Vector[] columns, int count, @Nullable GroupedRowConsumer bypass) {
         areValuesPrimitive &= columns[0] instanceof LongVector || columns[0] instanceof DoubleVector;
         if ((bypass == null && !definition.isCounted()) || !sampler.skipRows(count)) {
-            long previousCount = values.getEntryCount();
-            int previousValueCount = values.getNumberedValueCount();
-            values.addValues(groups, columns, count);
-            lookupCount += count;
-            int valueCount = values.getNumberedValueCount();
-            boolean areNearlyUnique = DuplicateSampler.areNearlyUnique(valueCount, lookupCount);
-            if (areNearlyUnique
-                    || values.getRetainedBytes() > MAX_CACHED_BYTES
-                    || (bypass == null && definition.isCounted())) {
-                boolean shouldEmpty = sampler.recordLookups(
-                        count,
-                        values.getEntryCount() - previousCount,
-                        valueCount - previousValueCount,
-                        (double) valueCount / (double) lookupCount);
-                if (shouldEmpty && bypass != null) {
-                    values.readRows(bypass);
-                    values = createValues();
-                }
-            }
-            if (bypass == null && values instanceof DistinctValues distinct) {
-                distinct.deferLookupsIfLarge(areNearlyUnique);
-            }
+            lookUpEntries(groups, columns, count, bypass);
         } else if (bypass != null) {
             bypass.addValues(groups, columns, count);
         } else {
@@ -283,7 +263,28 @@ public final class CollectedValues {
         }
     }
 
-    /** Returns the column that is true in the rows of this set, unless those are the rows with a value. */
+    /** Adds entries to {@link #values}, and adapts its form and the sampling to how many were new. */
+    private void lookUpEntries(int[] groups, Vector[] columns, int count, @Nullable GroupedRowConsumer bypass) {
+        long previousCount = values.getEntryCount();
+        int previousValueCount = values.getNumberedValueCount();
+        values.addValues(groups, columns, count);
+        lookupCount += count;
+
+        int valueCount = values.getNumberedValueCount();
+        boolean areNearlyUnique = DuplicateSampler.areNearlyUnique(valueCount, lookupCount);
+        if (bypass == null && values instanceof DistinctValues distinct) {
+            distinct.deferLookupsIfLarge(areNearlyUnique);
+        } else if (bypass == null || areNearlyUnique || values.getRetainedBytes() > MAX_CACHED_BYTES) {
+            boolean shouldEmpty = sampler.recordLookups(
+                    count, values.getEntryCount() - previousCount, valueCount - previousValueCount, (double) valueCount / (double) lookupCount);
+            if (shouldEmpty && bypass != null) {
+                values.readRows(bypass);
+                values = createValues();
+            }
+        }
+    }
+
+/** Returns the column that is true in the rows of this set, unless those are the rows with a value. */
     private int findEntryFilter(PartialLayout layout) {
         if (layout.tagColumn() != PartialLayout.NO_TAG) {
             return layout.tagColumn();

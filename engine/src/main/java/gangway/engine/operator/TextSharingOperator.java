@@ -9,7 +9,7 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
-import gangway.engine.vector.Selections;
+import gangway.engine.vector.Columns;
 
 /**
  * Gives plain text a dictionary for each batch, below an expansion. The copies of a batch then share it, so a hash table
@@ -28,7 +28,7 @@ public final class TextSharingOperator extends StreamingOperator {
                 VectorBuilder entries = new VectorBuilder(DataType.TEXT);
                 entries.appendRange(text, 0, batch.rowCount());
                 columns[index] = new DictionaryVector(
-                        Selections.getIdentity(),
+                        Columns.createRange(0, batch.rowCount()),
                         new Dictionary((TextVector) entries.build(), batch.rowCount()),
                         text.nulls());
             }
