@@ -283,15 +283,24 @@ class AggregationTest {
         List<DataType> types = List.of(TestRows.DECIMAL, DataType.DOUBLE);
         TestHost host = new TestHost(mode);
         PlanNode input = host.addTable(
-                types, TestRows.createRows(90_000, index -> List.of(index == 89_000 ? greatest : BigDecimal.valueOf(index, 2), 1.0)));
+                types,
+                TestRows.createRows(
+                        90_000, index -> List.of(index == 89_000 ? greatest : BigDecimal.valueOf(index, 2), 1.0)));
         AggregateCall call = new AggregateCall(
-                AggregateFunction.PERCENTILE_DISC, List.of(0, 1), types, false, AggregateCall.NO_FILTER, List.of(new SortKey(0, false, false)), TestRows.DECIMAL);
+                AggregateFunction.PERCENTILE_DISC,
+                List.of(0, 1),
+                types,
+                false,
+                AggregateCall.NO_FILTER,
+                List.of(new SortKey(0, false, false)),
+                TestRows.DECIMAL);
 
-        assertThat(host.runPlan(new PlanNode.Aggregate(input, PlanNode.Aggregate.Step.SINGLE, List.of(), List.of(call))))
+        assertThat(host.runPlan(
+                        new PlanNode.Aggregate(input, PlanNode.Aggregate.Step.SINGLE, List.of(), List.of(call))))
                 .containsExactly(List.of(greatest));
     }
 
-@Test
+    @Test
     void emitsOneRowForDistinctAndPlainCallsOverNoRows() {
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
         PlanNode table = host.addTable(List.of(DataType.BOOLEAN), List.of(List.of(false)));

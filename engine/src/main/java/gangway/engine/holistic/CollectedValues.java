@@ -108,7 +108,7 @@ public final class CollectedValues {
             }
         }
         skippedEntries.absorbRows(other.skippedEntries);
-areValuesPrimitive &= other.areValuesPrimitive;
+        areValuesPrimitive &= other.areValuesPrimitive;
         if (values instanceof DistinctValues distinct) {
             distinct.absorbLogs((DistinctValues) other.values, groupMap);
         }
@@ -276,7 +276,10 @@ areValuesPrimitive &= other.areValuesPrimitive;
             distinct.deferLookupsIfLarge(areNearlyUnique);
         } else if (bypass == null || areNearlyUnique || values.getRetainedBytes() > MAX_CACHED_BYTES) {
             boolean shouldEmpty = sampler.recordLookups(
-                    count, values.getEntryCount() - previousCount, valueCount - previousValueCount, (double) valueCount / (double) lookupCount);
+                    count,
+                    values.getEntryCount() - previousCount,
+                    valueCount - previousValueCount,
+                    (double) valueCount / (double) lookupCount);
             if (shouldEmpty && bypass != null) {
                 values.readRows(bypass);
                 values = createValues();
@@ -284,7 +287,7 @@ areValuesPrimitive &= other.areValuesPrimitive;
         }
     }
 
-/** Returns the column that is true in the rows of this set, unless those are the rows with a value. */
+    /** Returns the column that is true in the rows of this set, unless those are the rows with a value. */
     private int findEntryFilter(PartialLayout layout) {
         if (layout.tagColumn() != PartialLayout.NO_TAG) {
             return layout.tagColumn();
