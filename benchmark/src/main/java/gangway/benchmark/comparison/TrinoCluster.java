@@ -101,6 +101,9 @@ final class TrinoCluster implements Database {
     /** Restricts every thread to this process's CPUs. Threads start and exit meanwhile, so it may take several passes. */
     @Override
     public void finishPreparation() throws IOException {
+        if (settings.preparationCpuList.equals(LinuxProcesses.readCpuList())) {
+            return;
+        }
         String cpuMask = LinuxProcesses.readStatusField(Path.of("/proc/self"), "Cpus_allowed");
         for (Process process : processes) {
             for (int attempt = 1; !applyAffinity(process, cpuMask); attempt++) {
