@@ -26,6 +26,23 @@ an attempt of 400 workers always uses a blamed one.
 A link is now broken only if no byte at all arrives during two probes, and an attempt fails early only if it waits on that
 link. Detection takes about 5 s instead of 3. With TLS, nodes also connect before their first query.
 
+## Detection within a second
+
+Five seconds of detection is longer than the fault-free p99, and every wide query waits for it. Since 0.4.0, a node tracks its links across queries, its probe
+timeout adapts between 0.4 and 3 s, and the leader pushes each verdict. On 80 workers a verdict takes 0.5 to 1.5 s. Each safeguard below answers a measured failure.
+
+| Version | What happened without a fault | Safeguard |
+| --- | --- | --- |
+| Two broken links blame a worker | During packet loss, 54 false verdicts and 280 repeated attempts | Twelve links, or fewer for longer: 6 verdicts |
+| Every verdict is immediate | On 400 workers, 400 to 500 repeated attempts added to the congestion that caused them | Verdicts that soon prove wrong delay the next ones by up to 8 s |
+| Every silent link is probed | Probes and keep-alives were an estimated half of the packets on 400 workers | 20 probes a second until some get no answer |
+
+**The keep-alive waits of 48 and 60 s** in [0.3.0](large-clusters.md#release-030) had nothing to do with the partial partition, as far as a reproduction shows. A producer wrote its last
+page into a connection to a machine that had restarted, and finished. Its node answered every probe. A keep-alive now says that the sender has finished, so the consumer knows that a message was lost.
+
+**Without a quorum of managers, statements still wait.** Letting the survivors continue when the others refuse connections was rejected: a refusal does not prove that a
+manager is dead, and a restarted one may have a stale disk. The client now gets a notice that says why it waits.
+
 ## Planned stops
 
 The same report carries a worker's SIGTERM. A coordinator's results go to other coordinators instead of its disk, where
