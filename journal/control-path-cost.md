@@ -136,3 +136,53 @@ right, no node logged a warning, and the nodes' resident memory was 11 GiB.
 In the second run, workers used 71 CPU seconds, coordinators 18 and managers 13. Managers take four times as much as on 16
 cores, probably because commands arrive too slowly to share commits. Sharing them would need delays of 20 ms or more,
 which every lookup under load would pay, so this was left.
+
+## Version 0.4.0
+
+The aim was to halve the CPU time of coordinators and managers. The method is that of the [warm-up](warm-up.md), which covers their first close.
+
+### Managers
+
+In a full close, commands arrive too slowly to share commits, and three managers used 22 to 26 s beside the workers' 350. A release then admits a query that
+waits hundreds of milliseconds for a core, so a few more in the leader cost nothing.
+
+| Half close | Managers | Workers | Time to finish (s) |
+| --- | --- | --- | --- |
+| An entry as soon as possible | 10.5, 8.8 | 150, 132 | 22.7, 19.9 |
+| At least 20 ms between entries, alternating with the above | 5.2, 5.3 | 139, 138 | 20.2, 20.4 |
+| `CommitDeferral` from 8 grants per core | 9.3, 10.6 | 132, 143 | 19.9, 21.8 |
+| **From 3 grants per core**, with a profiler | 5.8 | 149 | 22.0 |
+
+A fixed interval would delay an idle team's lookups, so `CommitDeferral` holds only releases, and submissions that would queue anyway. Its first threshold
+was a wrong guess: a close has 60 to 150 running tickets on 16 driver cores, not hundreds.
+
+### Coordinators miss the aim
+
+A lookup costs a coordinator 0.9 ms in a tight loop, and a query of a warm close 1.2 to 5 ms, depending on the host's load. Kernel scheduling and wake-ups are 11 to 20% of that.
+The rest is flat: binding 8%, codecs 6%, stage scheduling 3%, lexing and the plan cache 2%. Misses of the plan cache are 5 to 8% of a first close and nearly
+nothing afterwards, so the analyzer and optimizer were left alone. The top frames are call stubs, which suggests that the workers evict the code between two queries.
+
+| Option, on one of two coordinators | First month-end | Later ones | Adopted |
+| --- | --- | --- | --- |
+| C2 for everything | 22.2 against 13.9 | +13%, -16%, -12%, -20%, -21% | No: it pays off after about 13 closes |
+| C2 also for codecs, the lexer, lists, type switches and record methods | 14.1 against 12.5 | -8%, 0%, -7%, -10% | Yes |
+| Transparent huge pages | No difference | -8%, -4%, 0% | Yes |
+| No customized method handles (half close) | 20.5 against 19.3 | -1%, -1% | No |
+| Reflection in place of generated record accessors (half close) | +21%, and -2% with the roles swapped | +1% to +8% | Yes, in 7c19fccb |
+
+The coordinator that had received the load was usually 5 to 15% cheaper in the first close, which explains most of that column. The generated accessors saved
+0.5% of a close's CPU time for 120 lines of bytecode generation, so they were deleted. Moving the body of the I/O loop, which was never compiled, into a method removed a frame with
+1.5% of the samples. `FreqInlineSize=70` now applies to coordinators too; their compilers took 8.5 s in a first close of 1,000 clients before, and 4.5 s for 2,000 after.
+
+### Single statements
+
+`bin/benchmark lookup features --feature-rows 10000 --feature-clients jdbc`, at d00b2d0b, alternating on 8 cores. This is the sum of all changes.
+
+| Milliseconds | d00b2d0b | 0.2.0 | DuckDB |
+| --- | --- | --- | --- |
+| Median lookup | 5.1, 4.2, 4.1 | 5.4, 6.0, 6.2 | |
+| Geometric mean of 81 statements | 15.8, 10.9, 8.6 | 27.8, 23.1, 17.4 | 3.7, 3.8, 4.7 |
+
+Managers have no warm-up. Compiling their methods after 16 calls took the first 300 lookups from 8.0 to 7.3 ms in one pair of clusters, which is within the noise.
+
+`TaskRunner.createReport` was suspected of 4% of a worker's time in month-end. A profiler without safepoint bias gives it 0.07%.

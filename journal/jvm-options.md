@@ -87,11 +87,66 @@ machines, whose speed drifts by up to a factor of 1.5.
 | G1 | 34 | 295 |
 
 The chosen options shortened the close from 61.0 and 60.5 s to 46.9 and 48.9 s. Two collector threads, loops without safepoints and
-two carrier threads gained nothing. The options are in `conf/worker-jvm.options`, so deployed workers have them too.
+two carrier threads gained nothing. The options are in `conf/`, so deployed workers have them too.
 
 They have a cost after a start: a worker touches each page of its young generation for the first time. Seven runs of each TPC-H
 query after a restart used 18 s of the workers' kernel time against 4 s in 0.2.0, and their geometric mean was 53 ms against 39.
 The next fifteen runs used 3 s. `-XX:+AlwaysPreTouch` would move that cost, for the whole initial heap, into every start.
+
+## Page faults in collection pauses
+
+The method is that of the [warm-up](warm-up.md). A worker's live data in a close is 270 to 620 MiB, but the parallel collector grows the old generation
+to `-Xmx` before its first full collection. A young pause took 50 ms into used pages and 580 to 790 ms into new ones, on a virtual machine that returns free
+memory to its host. A full collection took only 120 to 290 ms. Cells are one worker's collector CPU seconds in four consecutive half closes, with `-Xmx6g`, after a
+warm-up that had prefaulted the initial heap.
+
+| Option | Collector | Peak resident memory (MiB), with 900 of mapped segments |
+|---|---|---|
+| Initial heap of 2.8 GiB, as in 0.3.0 | 9.8, 2.3, 1.9, 1.8 | 6,199 |
+| 3 GiB, and a full collection in place of growth (`OldGenerationLimiter`) | 2.4, 2.2, 2.4, 2.4 | 4,352 |
+| **The same with 2 GiB** | 3.2, 3.4, 3.1, 2.6 | 3,670 |
+| The same with 1.5 GiB | 4.2, 3.0, 3.3, 3.0 | 3,014 |
+
+The workers' totals with 2 and 3 GiB differed by at most 2% warm. Each GiB costs about 3.5 s when it is first touched, which `HeapPrefaulter` moves into the
+warm-up and out of the pauses: collection during the load fell from between 3.2 and 5.9 s to between 1.1 and 1.8.
+
+Other collectors, each beside a worker with the options of 0.3.0:
+
+| Option | A warm worker's total, against that one | Note |
+|---|---|---|
+| G1 with 1 MiB regions | 62.2 against 52.5 | Its drivers were 12% slower. |
+| Adaptive sizes | 64.5 against 52.5 | It shrinks after each full collection, and faults the pages in again. |
+| One survivor copy in place of `AlwaysTenure` | 58.2 against 52.5 | |
+| ZGC | 39.2 and 35.9 against 33.7 and 34.9 | |
+
+## Compiler options in 0.4.0
+
+One worker's CPU seconds in the first and second half close, without a warm-up. Each "Default" row starts another cluster.
+
+| Option | Total | Of which C2 |
+|---|---|---|
+| Default | 57.7, 36.8 | 11.2, 2.7 |
+| `InlineSmallCode=700` | 55.5, 34.6 | 8.7, 2.0 |
+| Higher C2 thresholds | 58.5, 37.5 | 7.4, 2.1 |
+| `FreqInlineSize=40`, no recursive inlining, and no inlined streams | 102.3, 77.8 | 7.9, 1.6 |
+| Default | 56.5, 32.2 | 12.0, 2.7 |
+| `InlineSmallCode=700` | 53.2, 33.5 | 9.7, 2.1 |
+| And C2 after 20 batches, not 600 | 54.0, 32.0 | 10.1, 1.8 |
+| `InlineSmallCode=1000`, `FreqInlineSize=200` | 68.3, 34.3 | 20.1, 2.8 |
+| Default, with faster operators | 31.4, 17.9 | 8.5, 1.6 |
+| No C2 for constructors and other code that runs once per task | 31.8, 18.5 | 8.2, 1.1 |
+| C1 after 60 calls | 31.5, 18.8 | 8.7, 1.8 |
+| Fewer loop optimization passes | 30.9, 18.2 | 7.9, 1.6 |
+
+Only "C2 after 20 batches" was adopted. It costs a close nothing, and took 0.3.0's `features` from 26 statements over twice DuckDB's time to 20.
+`InlineSmallCode=700` made drivers 4% faster in one cluster and 7% slower in the other. A list of eight set-up classes and methods that C2 skips saved 2% in the second month-end, over three
+clusters; that is within the noise, and any rename would have undone it.
+
+## One configuration
+
+`bin/gangway`, the local cluster and the fault harness each built a command line, and two of them negated collector options from `conf/`. All three now call
+`bin/run-node` with one of two profiles. Deployed coordinators thereby got the local compiler limits, and local coordinators and managers got G1. A coordinator with the
+parallel collector was no faster than one with G1, if both had huge pages (4.1, 3.8, 3.7 s against 4.2, 3.5, 3.4).
 
 ## Wrong guesses
 
