@@ -31,8 +31,17 @@ Each worker of one cluster had other options. CPU seconds in the first and secon
 | Less profiling while C2 is busy | 7.4 | 2.5 |
 | Scalar loops in place of the Vector API | 6.1 | 3.1 |
 
-None was adopted. A cache of decoded plans was not built, since it could save at most 6%. The remaining candidate is a
-synthetic workload that a worker runs before it serves queries. It would need plans and data on a node without a planner.
+None was adopted. A cache of decoded plans was not built, since it could save at most 6%. The remedy is the [warm-up](warm-up.md).
+
+With TLS, two deployed one-core workers and 16 clients, a query that groups one key's row costs the workers these milliseconds in all. The runs were single,
+on an 8-core virtual machine, and 171b53c2 had finished its warm-up. It also has another scheduler. The goal of 0.1 ms is missed.
+
+| Queries | 130a382 | 171b53c2 |
+| --- | --- | --- |
+| The first 400 | 5.45 | 0.85 |
+| The next 2,000 | 1.44 | 0.28 |
+| The next 20,000 | 0.51 | 0.20 |
+| 20,000 more | 0.25 | 0.14 |
 
 ## Copies of exchange pages
 

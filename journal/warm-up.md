@@ -52,7 +52,9 @@ Month-end on 16 idle cores, seed 48211, three rounds alternating with 0.2.0. All
 | a10e2cb1, directly after the load | 7.81, 7.02, 7.00 | 5.98, 5.35, 5.32 |
 | a10e2cb1, 20 s after the load | 6.24, 5.82, 5.52 | 5.30, 4.84, 5.19 |
 
-With idle time the ratio is 1.06 to 1.20. Without it, it is 1.31: a load and a close leave the warm-up only a few seconds.
+With idle time the ratio is 1.06 to 1.20. Without it, it is 1.31: a load and a close leave the warm-up only a few seconds. On 8 cores, 171b53c2
+finished three full closes in 28.1, 28.5 and 25.0 s after 50 idle seconds. Directly after a load, month-end took 17.2 and 10.4 s with the warm-up enabled, and
+18.7 and 10.2 s without it (b3356fe4); both loads took 12.9 s.
 
 After a whole warm-up, a worker's C2 still takes 6 s in the first half close, against 11 without one and 1 to 2 later. Of that, 36% recompiles methods whose
 profile changed, 47% is methods that the warm-up left in C1, and 18% is methods that it never reached.

@@ -9,23 +9,23 @@ import gangway.control.ticket.QueryRequest;
 import gangway.plan.DistributedPlan;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import java.util.List;
 
 /** A plan that has no ticket, because it runs on the temporary workers of a warm-up, which {@code catalog} describes. */
 public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
-    /** No real team has an empty name. */
-    private static final String TEAM = "";
 
     /** The temporary workers share the CPU scheduler with real queries. */
     private static final double TEAM_WEIGHT = 0.01;
 
     private static final QuerySpecification SPECIFICATION = QuerySpecification.createPlaceholder(
-            QueryRequest.createSessionless(TEAM, "", "", null, "", /* isDetached= */ true));
+            QueryRequest.createSessionless(WarmUpScript.TEAM, "", "", null, "", /* isDetached= */ true));
 
     public List<StartQuery> createMessages() {
         long[] fences = new long[plan.vector().getWorkerCount()];
-        Grant grant = new Grant(0, 0, 1, 0, TEAM, Integer.MAX_VALUE, TEAM_WEIGHT, plan.vector(), fences, false, 0, 0);
+        Grant grant = new Grant(
+                0, 0, 1, 0, WarmUpScript.TEAM, Integer.MAX_VALUE, TEAM_WEIGHT, plan.vector(), fences, false, 0, 0);
         return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false)
                 .createMessages(
                         grant,

@@ -13,6 +13,9 @@ public record WarmUpScript(List<Statement> statements) {
 
     public static final boolean IS_ENABLED = !"false".equals(System.getenv(ENABLING_VARIABLE));
 
+    /** The team of the statements. No real one has an empty name. */
+    public static final String TEAM = "";
+
     public static final int WORKER_COUNT = 2;
 
     /** The thread capacity of each of those workers. */

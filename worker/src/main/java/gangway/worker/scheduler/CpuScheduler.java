@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.WorkerGrant;
+import gangway.rpc.query.WarmUpScript;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,7 +63,7 @@ public final class CpuScheduler {
     public CpuAccount openAccount(WorkerGrant grant, long estimatedCpuNanos, int workerCount) {
         long nowNanos = System.nanoTime();
         TeamRunQueue<ScheduledThread> team = teamsByName.computeIfAbsent(
-                grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.isEmpty(), nowNanos));
+                grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.equals(WarmUpScript.TEAM), nowNanos));
         team.updateStatus(grant.teamWeight(), MILLISECONDS.toNanos(grant.shortQueueAgeMillis()), nowNanos);
         return new CpuAccount(
                 this,
