@@ -1,7 +1,7 @@
 /**
  * Shares a worker's cores among drivers, which outnumber them. The entry point is {@link CpuScheduler}.
  *
- * <p>Invariants: at most {@code coreCount} threads hold a core; no core is idle while a thread is runnable; a blocked
+ * <p>Invariants: a team runs at most {@code coreCount} threads on carriers; no core is idle while a thread is runnable; a blocked
  * thread holds no core.
  */
 @NullMarked
