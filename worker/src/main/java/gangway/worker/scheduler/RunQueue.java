@@ -17,15 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunQueue<T> {
     /** The part of its share that a light team may use on average. */
-    static final double LIGHT_FRACTION = 0.25;
+    private static final double LIGHT_FRACTION = 0.25;
 
     /** A light team may use its fraction this far in advance. */
-    static final long LIGHT_BURST_NANOS = 500_000_000;
+    private static final long LIGHT_BURST_NANOS = 500_000_000;
 
-    private static final long LIGHT_QUANTUM_NANOS = 500_000_000;
-
-    /** The longest time for which a team lends its turns at once, and thus the most that its queries are delayed. */
-    static final long MAX_LENT_NANOS = 3_000_000_000L;
+    /** The longest time for which a team lends its turns at once, and thus the most that loans delay its queries. */
+    private static final long MAX_LENT_NANOS = 3_000_000_000L;
 
     /** A loan counts against that limit for this multiple of its length, so a team that is never idle lends 5% at most. */
     private static final int LOAN_EXPIRY_FACTOR = 20;
@@ -53,23 +51,28 @@ final class RunQueue<T> {
         this.coreCount = coreCount;
     }
 
-    /** While memory is scarce, a loan neither interrupts a quantum for a long query nor starts a second one of a team. */
+    /** While memory is scarce, a quantum that has begun is not interrupted by loans to long queries. */
     void setMemoryScarce(boolean isScarce) {
         isMemoryScarce = isScarce;
     }
 
     void addThread(T thread, TeamRunQueue<T> team, QueryDeadline query, long nowNanos) {
         if (team.isEmpty()) {
-            double creditNanos = nowNanos - team.paidAtNanos > 0
-                    ? 0
-                    : coreCount * Math.min(CREDIT_PER_WEIGHT_NANOS * team.getWeight(), MAX_CREDIT_NANOS);
-            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - creditNanos / team.getWeight());
+            team.virtualNanos = Math.max(
+                    team.virtualNanos, currentVirtualNanos - computeCreditNanos(team, nowNanos) / team.getWeight());
             long idleNanos = Math.clamp(nowNanos - team.paidAtNanos, 0, MAX_LENT_NANOS);
             team.loansExpireAtNanos = Math.max(nowNanos, team.loansExpireAtNanos - LOAN_EXPIRY_FACTOR * idleNanos);
             team.lastTurnAtNanos = nowNanos;
             runnableTeams.add(team);
         }
         team.addThread(thread, query);
+    }
+
+    /** Returns how far behind the others a team may remain when it becomes runnable again. */
+    private double computeCreditNanos(TeamRunQueue<T> team, long nowNanos) {
+        boolean wasIdle = nowNanos - team.paidAtNanos > 0;
+        return team.getCommittedNanos()
+                + (wasIdle ? 0 : coreCount * Math.min(CREDIT_PER_WEIGHT_NANOS * team.getWeight(), MAX_CREDIT_NANOS));
     }
 
     void chargeSlice(TeamRunQueue<T> team, QueryDeadline query, Slice slice) {
@@ -102,7 +105,7 @@ final class RunQueue<T> {
         for (TeamRunQueue<T> team : runnableTeams) {
             minVirtualNanos = Math.min(minVirtualNanos, team.virtualNanos);
             double finishNanos = team.getVirtualFinishNanos();
-            if (finishNanos < earliestFinishNanos) {
+            if (owner == null || finishNanos < earliestFinishNanos) {
                 owner = team;
                 earliestFinishNanos = finishNanos;
             }
@@ -136,7 +139,7 @@ final class RunQueue<T> {
                 && !team.isWarmUp
                 && !team.hasQueuedShortTicket()
                 && team.getNextQuery().getRemainingQuantumNanos()
-                        <= LIGHT_QUANTUM_NANOS * coreCount / runnableTeams.size();
+                        <= LIGHT_BURST_NANOS * coreCount / runnableTeams.size();
     }
 
     private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
@@ -151,9 +154,7 @@ final class RunQueue<T> {
         long earliestNanos = TeamRunQueue.NOT_URGENT;
         for (TeamRunQueue<T> team : runnableTeams) {
             long urgentSinceNanos = team.getUrgentSinceNanos();
-            if (urgentSinceNanos < earliestNanos
-                    && (team.isNextThreadShort()
-                            || (lendsToLongQueries && !(isMemoryScarce && team.getPrecedingNanos() > 0)))) {
+            if (urgentSinceNanos < earliestNanos && (team.isNextThreadShort() || lendsToLongQueries)) {
                 borrower = team;
                 earliestNanos = urgentSinceNanos;
             }

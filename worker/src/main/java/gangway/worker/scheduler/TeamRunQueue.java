@@ -11,9 +11,6 @@ final class TeamRunQueue<T> {
     /** After this much CPU time of short queries, an overdue long one gets a slice, so that they cannot starve it. */
     private static final long MAX_SHORT_SERVICE_NANOS = 6_000_000;
 
-    /** Bounds the effect of queries that stay blocked, such as idle cursors. */
-    private static final long MAX_COMMITTED_NANOS = 1_000_000_000;
-
     private record Entry<T>(T thread, QueryDeadline query, long deadlineNanos) {}
 
     /** Whether the queries are those of the worker's warm-up, for which nobody waits. */
@@ -63,20 +60,14 @@ final class TeamRunQueue<T> {
         return shortTicketQueuedAtNanos != NOT_URGENT;
     }
 
-    /**
-     * Returns the virtual time at which the next query's quantum ends, which stays the same while that query runs. A new
-     * quantum follows those that the team has begun, so a team whose query waits for other workers does not start another.
-     */
+    /** Returns the virtual time at which the next query's quantum ends, which stays the same while that query runs. */
     double getVirtualFinishNanos() {
-        return virtualNanos + (getPrecedingNanos() + getNextQuery().getRemainingQuantumNanos()) / weight;
+        return virtualNanos + getNextQuery().getRemainingQuantumNanos() / weight;
     }
 
-    /** Returns the rest of the quanta that the team has begun if its next query would begin another, and otherwise 0. */
-    long getPrecedingNanos() {
-        QueryDeadline query = getNextQuery();
-        return query.getRemainingQuantumNanos() == query.getCommittedNanos()
-                ? 0
-                : Math.min(committedNanos, MAX_COMMITTED_NANOS);
+    /** Returns the rest of the quanta that the team has begun, and so has already waited for, up to one whole quantum. */
+    long getCommittedNanos() {
+        return Math.min(committedNanos, QueryDeadline.MAX_QUANTUM_NANOS);
     }
 
     QueryDeadline getNextQuery() {

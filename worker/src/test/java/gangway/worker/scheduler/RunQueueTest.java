@@ -75,15 +75,17 @@ class RunQueueTest {
     }
 
     @Test
-    void startsNoSecondLargeQueryOfTeamWhoseFirstIsBlocked() {
-        FakeThread blocked = new FakeThread(createQueuedTeam(), 90);
-        var _ = new FakeThread(blocked.team, 91);
-        FakeThread other = new FakeThread(createQueuedTeam(), 100);
+    void continuesQuantumAtOnceAfterItsQueryHasBlocked() {
+        FakeThread large = new FakeThread(createQueuedTeam(), 100);
+        FakeThread lookups = new FakeThread(createQueuedTeam(), 1);
+        assertThat(runSlices(110).count(large)).isBetween(1, 11);
 
-        assertThat(queue.pollThread(nowNanos)).isEqualTo(blocked);
-        blocked.runSlice();
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(large);
+        large.runSlice();
+        assertThat(runSlices(5)).containsOnly(lookups);
+        queue.addThread(large, large.team, large.query, nowNanos);
 
-        assertThat(runSlices(100)).containsOnly(other);
+        assertThat(runSlices(80)).containsOnly(large);
     }
 
     @Test
