@@ -110,6 +110,9 @@ warm-up that had prefaulted the initial heap.
 The workers' totals with 2 and 3 GiB differed by at most 2% warm. Each GiB costs about 3.5 s when it is first touched, which `HeapPrefaulter` moves into the
 warm-up and out of the pauses: collection during the load fell from between 3.2 and 5.9 s to between 1.1 and 1.8.
 
+At 171b53c2, in two clusters with the workers' roles swapped and no idle time, a worker's mean total in the first and second full close was 52.6 and 37.0 s with
+2 GiB, and 53.9 and 37.1 s with 3.
+
 Other collectors, each beside a worker with the options of 0.3.0:
 
 | Option | A warm worker's total, against that one | Note |
