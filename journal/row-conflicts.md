@@ -31,6 +31,10 @@ Only the chosen options were built. The others were rejected by argument.
 send hashes of all its columns, because it can't know a concurrent `MERGE`'s key. The price is a false conflict between two open
 transactions with large, interleaved key sets.
 
+In 0.4.0 a `MERGE`, which does know its key, also sends the sorted 64-bit hashes of up to 2^20 keys. Two of 10,000 interleaved
+text keys now both commit. A `MERGE` beside a plain `INSERT` still has only the summaries. Validating by a query before the
+commit would cover that too, but was not built: under continuous inserts, the validated version is always stale.
+
 ## Decision
 
 Measured on a shared machine whose 32 cores had a load of 35 to 120, with 4 workers on 5 cores. Counts and CPU times are meaningful; rates are not.

@@ -43,7 +43,7 @@ with 1 GiB worker heaps and a 1.5 GiB coordinator heap. Cells are the other team
 No node exited and the other team had no error in any run, also with ten times the clients. Its limit of 1 s is missed: at
 scale 1 in 5 of 25 overloads, by up to 1.9 s. At scale 10, before the last changes and at a load average near 100, it was
 missed in 14, by up to 32 s. The three longest of those stalls fell to 0.4 to 1.8 s afterwards. The remaining ones are probably
-collection pauses of a nearly full heap; that was not verified.
+collection pauses of a nearly full heap; that was not verified. [noisy-neighbors.md](noisy-neighbors.md) has their real causes.
 
 Of 300 concurrent joins, sorts and aggregates in `SpaceShortageTest`, 148 needed a second attempt and none a third.
 

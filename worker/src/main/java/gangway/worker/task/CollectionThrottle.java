@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one team's garbage from stalling the other teams, since a collection pauses them all. While collections take
  * over a fifth of the time, the team that fills the heap waits whenever another team has a query here. Thread-safe.
- * See journal/team-shares.md.
+ * See journal/noisy-neighbors.md.
  */
 public final class CollectionThrottle {
     private static final int TIME_PER_PAUSE_TIME = 5;

@@ -212,8 +212,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Ends large row groups early while the quota does not cover the buffered rows. */
     private void reserveMemory() {
-        while (getRequiredBytes() > reservedBytes
-                && !query.getMemoryQuota().tryReserve(getRequiredBytes() - reservedBytes)) {
+        while (getRequiredBytes() > reservedBytes && !tryReserve(getRequiredBytes() - reservedBytes)) {
 
             long averageBytes = retainedBytes / writersByShard.size();
             for (ShardWriter writer : writersByShard.values()) {
@@ -232,6 +231,16 @@ final class TableWriter implements BatchSink, AutoCloseable {
             reservedFixedBytes += missingBytes;
         }
         checkpoint.run();
+    }
+
+    /** Leaves a margin, because the writer keeps its memory while the query's other operators still start new steps. */
+    private boolean tryReserve(long byteCount) {
+        long marginBytes = reservedBytes / 4;
+        boolean isReserved = query.getMemoryQuota().tryReserve(byteCount + marginBytes);
+        if (isReserved) {
+            query.getMemoryQuota().release(marginBytes);
+        }
+        return isReserved;
     }
 
     private void countMemory(ShardWriter writer, int sign) {
