@@ -46,11 +46,15 @@ final class SortPlanner {
                 Math.min(input.rowCount(), (double) rowCount * input.locality().taskCount());
         boolean isSorted = !keys.isEmpty();
         if (isSorted && rowCount <= MAX_TOP_N_ROW_COUNT) {
+            // Comparing a string with the threshold row costs about as much as hashing it.
+            double textWork = input.context()
+                    .estimateTextHashing(
+                            List.of(input.columns().get(keys.getFirst().column())), input.rowCount());
             return input.addNode(
                     new TopN(input.node(), keys, (int) rowCount),
                     input.columns(),
                     keptRowCount,
-                    Costs.estimateSort(input.rowCount(), keptRowCount));
+                    textWork + Costs.estimateSort(input.rowCount(), keptRowCount));
         }
         PlanNode node = isSorted ? new Sort(input.node(), keys) : input.node();
         double work = isSorted ? Costs.estimateSort(input.rowCount(), input.rowCount()) : 0;
