@@ -65,6 +65,44 @@ one process on month-end at scale 1; CPU milliseconds, the least of six alternat
 Weighted by the trace that is 30.2 against 30.6 s, so the simpler one stays. It is what this layout costs month-end's
 scans; its large tables arrive about in key order.
 
+## Against 0.2.0
+
+A build with the changes of 376452ab alternated with 0.2.0 three times, on one worker of an 8-core AMD EPYC guest, at seed 90417. The tables lacked their long
+text and a few other columns, to fit the disk. Cells are the median worker CPU milliseconds of 40 queries for four keys outside the most frequent tenth.
+DuckDB checked the answers.
+
+| Key | Scale | Matching rows | Rows read | CPU time | 0.2.0 |
+| --- | --- | --- | --- | --- | --- |
+| Integer, `journal_lines` | 1 | 1,614 | 0.31% | 1.42 / 1.35 / 1.33 | 2.48 / 2.12 / 2.29 |
+| | 10 | 16,162 | 0.19% | 3.56 / 3.53 / 3.45 | 15.9 / 14.5 / 16.7 |
+| Sparse, `charge_lines` | 1 | 141 | 4,474, or 0.07% | 1.16 / 1.22 / 1.23 | 35.0 / 30.6 / 32.6 |
+| | 10 | 121 | 6,496 | 1.74 / 1.97 / 2.10 | 371 / 368 / 253 |
+| Text, `scan_events` | 1 | 667 | 11,294, or 0.19% | 1.56 / 1.67 / 1.86 | 2.80 / 2.83 / 1.51 |
+| | 10 | 523 | 22,503 | 3.42 / 3.63 / 3.78 | 22.9 / 24.2 / 14.7 |
+
+**For sparse and text keys the cost still grows, 1.6 and 2.2 times, while the matching rows do not.** The same matches lie in more granules and row groups, and each
+costs cache and TLB misses in every column. Index probes were only a fifth of the drivers' time, so an index per segment was again not built. Longer runs would
+keep a key's rows together, at the expense of date filters.
+
+One day reads 2.4 to 4.6% of these tables at scale 1 and 5.4 to 5.8% at scale 10, and no day more than 8.6%. 0.2.0 reads 8.2 to 9.1%.
+After 731 daily inserts of 6 million rows in all, 36,551 corrected rows and compaction, a day reads 4.9% and at most 7.5%, where 0.2.0 reads 37.5 and 51.5%.
+
+## What clustering costs
+
+Two clusters of one worker ran side by side on that guest at 42fb7346, one with sorting and the index disabled by a temporary switch. All of month-end's answers were correct.
+Its times fall because the JVMs were still warming up and the guest's speed drifts, so compare only within a row.
+
+| Measure, at scale 1 | Clustered | Arrival order |
+| --- | --- | --- |
+| Month-end, worker CPU seconds of five successive closes | 80 / 66 / 60 / 45 / 29 | 82 / 61 / 53 / 43 / 28 |
+| Worker's directory with month-end's tables, MiB | 517 | 484 |
+| The same after loading the full close's too | 1,850 | 1,820 |
+| One day of `charge_lines`: rows read, and median CPU milliseconds | 2.5%, 1.47 / 1.56 / 1.67 | 8.5%, 1.64 / 1.75 / 1.66 |
+| 30 days | 6.6%, 2.50 / 2.28 / 2.22 | 12.5%, 3.12 / 3.00 / 2.68 |
+| 365 days | 52%, 10.8 / 11.4 / 10.0 | 58%, 12.0 / 12.5 / 10.8 |
+
+So month-end, whose rows already arrive in key order, pays about 5% of its workers' time and 7% of its bytes. Date filters gain.
+
 ## Wrong guesses
 
 - Sorting looked like the main gain. For ordinary keys the index gives nearly all of it; sorting halves the cost of frequent

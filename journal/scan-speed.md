@@ -65,8 +65,41 @@ The host delayed the first run of 0.2.0. Most of these rows arrive in key order.
 In a profile of the full close's load, a worker spent 24% in garbage collection, 13% in the compiler and about 20% in copying
 rows to their shards and into their order.
 
+## The second pass
+
+Month-end was 21% slower in 0.3.0 than in 0.2.0, and `ExtentReader.loadBlock` was new in its profile. It is only the old copy and checksum under a
+new name. These are shares of the workers' samples in one warm close each, at scale 1 on an otherwise idle 8-core AMD EPYC (family 26) guest:
+
+| Close | Version | Samples in storage | In expressions |
+| --- | --- | --- | --- |
+| Month-end | 0.2.0 | 18.5% | 4.4% |
+| | 0.3.0 | 17.8% | 5.2% |
+| | daebf674 | 14.8% | 4.2% |
+| Full close | 0.3.0 | 13,260 of 178,555 | 10,489 |
+| | After this pass, with other work on operators | 11,820 of 141,304 | 7,637 |
+
+The guest's speed drifts by up to a factor of 1.8, so the unchanged checksum loop is the unit: it had 1,973 and 1,899 samples. By that, the full close's storage
+got 7% cheaper and its [expressions](finance-expressions.md) 24%. **Together that is only 2% of the workers' CPU time.**
+
+Little more is possible without reading fewer bytes. Copying and checksums are about half of storage's time. At 10 GB/s and 3.5 GHz, the limit for `wide` is
+1.7 cycles per value, and it takes 2.1. `narrow` takes 0.9 per value. `quarter` takes 6.6 per scanned row to decode, filter and compact its three columns.
+
+| Change | Commit | Gain by itself |
+| --- | --- | --- |
+| A row group's block metadata in one array of longs, instead of linked objects | daebf674 | Its cache misses, from 1.7 to 1.0% of month-end |
+| Prefetching the linked objects instead | Not kept | From 1.7 to 1.3% |
+| Small batches of a selective scan are combined, and very sparse rows read only their pages | 376452ab | Not measured apart; see [lookups](clustering.md#against-020) |
+| Segments written 2 MiB at a time, so that the page cache maps huge pages | 6eced669, removed in 8e2b1829 | `narrow` 0.77 to 0.57, `wide` 0.60 to 0.45, `quarter` 1.90 to 1.39, `sparse` 2.94 to 2.25, in one concurrent run |
+
+Huge pages then ran on two of a cluster's four workers during month-end. Those had 438 and 369 samples in the copy, against 529 and 438, but
+1,635 and 1,532 in all of storage, against 1,662 and 1,561. Two percent of the scans did not pay for write buffers outside any query's memory limit.
+
+Not built: decoding other columns only after a filter that the scan cannot evaluate, dictionaries for integers, and 16-byte UUIDs.
+
 ## Wrong guesses
 
 - Half the bytes were expected to take half the time. A block of 1 KiB ends before the hardware prefetcher is up to speed, so
   narrow columns got slower until several blocks were copied together.
 - A scalar loop over 8-byte values was 44% of the first profile of scans, and 2% once the JVM was warm.
+- Scans were blamed for month-end's loss in 0.3.0. Their share had not grown.
+- A branch-free comparison of `LIKE`'s suffix took 1.9% of month-end instead of 0.7%. It now takes 0.6%.
