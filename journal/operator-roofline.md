@@ -63,6 +63,10 @@ all other changes of the release. These are shares of the workers' time without 
 | Garbage collection | 7 | |
 | All else | 16 | |
 
+Run one at a time at 3a3c61e2, with eight queries per template, the whole trace takes 0.28 of DuckDB's CPU time on one thread, against 0.36 in 0.3.0. The
+worst templates are `network_activity` at 1.10 (1.65), `transit_statistics` at 0.87 (0.72) and `claim_statistics` at 0.82. DuckDB and 0.3.0 were
+measured 85 minutes earlier. A lone query costs more than one in a close, probably because each of its many drivers builds its own tables.
+
 ## Options not built
 
 - *Counting 128-bit hashes instead of strings* would save an estimated third of `network_activity`, but the answer would only probably be right.
