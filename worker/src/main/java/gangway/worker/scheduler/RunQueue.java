@@ -45,6 +45,10 @@ final class RunQueue<T> {
     private final List<TeamRunQueue<T>> runnableTeams = new ArrayList<>();
 
     private double currentVirtualNanos;
+
+    /** The greatest virtual time at which a team has had a regular turn. */
+    private double leadingVirtualNanos;
+
     private boolean isMemoryScarce;
 
     RunQueue(int coreCount) {
@@ -114,6 +118,7 @@ final class RunQueue<T> {
             return null;
         }
         currentVirtualNanos = Math.max(currentVirtualNanos, minVirtualNanos);
+        leadingVirtualNanos = Math.max(leadingVirtualNanos, owner.virtualNanos);
         TeamRunQueue<T> borrower = canLend(owner, nowNanos) ? findBorrower(owner) : null;
         if (borrower != null) {
             owner.virtualNanos += LOAN_NANOS / owner.getWeight();
@@ -135,11 +140,13 @@ final class RunQueue<T> {
 
     /** A quantum that is far larger than the burst would hold its memory for long, so it waits for a regular turn. */
     private boolean isLight(TeamRunQueue<T> team, long nowNanos) {
+        double burstCpuNanos = (double) LIGHT_BURST_NANOS * coreCount / runnableTeams.size();
+        double leadNanos = (team.virtualNanos - leadingVirtualNanos) * team.getWeight();
         return team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS
+                && leadNanos <= LIGHT_FRACTION * burstCpuNanos
                 && !team.isWarmUp
                 && !team.hasQueuedShortTicket()
-                && team.getNextQuery().getRemainingQuantumNanos()
-                        <= LIGHT_BURST_NANOS * coreCount / runnableTeams.size();
+                && team.getNextQuery().getRemainingQuantumNanos() <= burstCpuNanos;
     }
 
     private boolean canLend(TeamRunQueue<T> team, long nowNanos) {

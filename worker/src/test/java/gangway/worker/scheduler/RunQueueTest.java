@@ -66,6 +66,18 @@ class RunQueueTest {
     }
 
     @Test
+    void keepsShareOfTeamThatHasLongBeenLight() {
+        FakeThread light = new FakeThread(createTeam(1), 1);
+        for (int count = 0; count < 5000; count++) {
+            runSlices(1);
+            nowNanos += 10 * SLICE_NANOS;
+        }
+        var _ = new FakeThread(createTeam(1), 1);
+
+        assertThat(runSlices(4000).count(light)).isCloseTo(2000, withinPercentage(3));
+    }
+
+    @Test
     void runsLargeQueriesOfDifferentTeamsInSequence() {
         FakeThread first = new FakeThread(createQueuedTeam(), 100);
         FakeThread second = new FakeThread(createQueuedTeam(), 101);
