@@ -60,7 +60,7 @@ public final class QueryRegistry {
     private final Set<Long> startedGrantIndexes = new HashSet<>();
     private volatile int ownWorkerIndex = -1;
     private final AtomicLong startCount = new AtomicLong();
-    private volatile long lastStartMillis = Long.MIN_VALUE;
+    private volatile long lastActivityMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
     private volatile Map<Integer, String> brokenLinks = Map.of();
 
@@ -129,9 +129,9 @@ public final class QueryRegistry {
         sendHealthReport();
     }
 
-    /** Returns whether no query runs, and none has started within {@code period}. */
+    /** Returns whether no query runs, and none has ended within {@code period}, so that its last pages have arrived. */
     public boolean isIdle(Duration period) {
-        return queriesByGrantIndex.isEmpty() && lastStartMillis < NodeTimer.readClockMillis() - period.toMillis();
+        return queriesByGrantIndex.isEmpty() && lastActivityMillis < NodeTimer.readClockMillis() - period.toMillis();
     }
 
     public long getStartCount() {
@@ -157,7 +157,7 @@ public final class QueryRegistry {
         WorkerGrant grant = start.grant();
         WorkerQuery query =
                 new WorkerQuery(start, coordinator, endpoint, links, services, threads, () -> onExited(start));
-        lastStartMillis = NodeTimer.readClockMillis();
+        lastActivityMillis = NodeTimer.readClockMillis();
         startCount.incrementAndGet();
         runStep(() -> {
             WorkerQuery previous = queriesByGrantIndex.get(grant.grantIndex());
@@ -186,6 +186,7 @@ public final class QueryRegistry {
     }
 
     private void onExited(StartQuery start) {
+        lastActivityMillis = NodeTimer.readClockMillis();
         long grantIndex = start.grant().grantIndex();
         runStep(() ->
                 start.isLastSplit() ? controller.onGrantExited(grantIndex) : controller.onSplitExited(grantIndex));
