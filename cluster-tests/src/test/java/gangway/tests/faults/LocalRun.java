@@ -13,8 +13,11 @@ final class LocalRun {
     private static final int WORKER_COUNT = 4;
     /** Less than the sum of the teams' limits, so that queries also wait for capacity. */
     private static final int WORKER_THREADS = 12;
-    /** Nodes that restart every minute would spend most of their CPU time in the optimizing compiler. */
-    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+    /**
+     * Nodes that restart every minute would spend most of their CPU time in the optimizing compiler. The Vector API needs
+     * that compiler, so the vector size selects the scalar loops, as in a dense local cluster.
+     */
+    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-XX:MaxVectorSize=16");
 
     interface Scenario {
         void runScenario(ProcessCluster cluster, FaultSchedule schedule) throws Exception;
