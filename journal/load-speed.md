@@ -30,6 +30,30 @@ All but binary `COPY` stay; its unboxed codecs still serve other clients. Parque
 rows, and meets it on 63 million. The small load starts nine client JVMs, whose profile is 42% JIT compiler and 15%
 start-up. A warm CSV load takes about 1.7 µs per row with the client, over three times the limit, and its profile is flat.
 
+## Encoding by the block
+
+In 0.3.0, workers took two thirds of a CSV load's CPU. They buffered every repeated string, copied each column into its sorted
+order, and divided each integer by its block's step. Those loops ran once per row group, so they reached the optimizing
+compiler late. Now text is coded as it arrives, rows are ordered one block at a time, and the division is a multiplication
+(dd2835ff). For 146 of 150 random segments the bytes are the same as before. The other four have the same size, and a block that spans all 64 bits, whose
+NULL marker is arbitrary.
+
+These are thousands of rows per second and core for month-end at scale 3 and seed 52817: 62.5 million rows, a new cluster on
+8 virtual cores, alternating runs. The second row includes all other changes between the two builds.
+
+| Build | CSV, 12 connections | Workers' CPU (s) | Parquet, 9 clients | Coordinators' CPU (s) |
+|---|---|---|---|---|
+| 0.3.0 | 310 / 322 / 326 | 120 / 119 / 119 | 276 / 255 / 280 | 37 / 37 / 35 |
+| a06ede75 | 382 / 406 / 445 | 91 / 83 / 74 | 315 / 338 / 308 | 33 / 32 / 33 |
+
+The goal of 1,000 is still far. The compiler and the collector take 37% of a worker's time in so short a load, and parsing CSV takes
+0.9 µs per row by itself. The Parquet clients take 66 CPU seconds, and 38 even when they load nothing. Decoding their pages
+by the column saved the coordinators a tenth. Without the optimizing compiler the clients took 53 s in one run; that was not
+adopted, because they also parse CSV.
+
+`CREATE TABLE AS` of 300,000 wide rows used one shard, because a function's selectivity was underestimated. Sizing it by the
+rows that pass the scan, with pipelined replica reads, took it from 840-960 to 450-520 ms on a busy machine.
+
 ## Wrong guesses
 
 - Twelve concurrent CSV streams gained nothing beyond the noise at scale 1. They already used all cores, and speculation
