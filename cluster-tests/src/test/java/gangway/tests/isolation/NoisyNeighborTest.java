@@ -37,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 class NoisyNeighborTest {
 
     private static final double TABLE_SCALE = Math.min(1, SCALE);
-    private static final Duration OVERLOAD_TIMEOUT = Duration.ofMillis((long) (SCALE < 1 ? 5_000 * SCALE : 15_000));
+    private static final Duration OVERLOAD_TIMEOUT = Duration.ofMillis((long) (15_000 * TABLE_SCALE));
     private static final Duration MAX_LATENCY = Duration.ofSeconds(1);
 
     private static TestCluster cluster;

@@ -12,7 +12,7 @@ class TeamFloorTest {
     @Test
     void runsShortQueriesOfAnyWidthWhileOtherTeamsFillEveryWorker() throws Exception {
         try (TestCluster cluster =
-                TestCluster.start("--managers=1", "--coordinators=1", "--workers=2", "--worker-threads=64")) {
+                TestCluster.start("--managers=1", "--coordinators=1", "--workers=4", "--worker-threads=64")) {
             cluster.executeSql(
                     "CREATE TABLE orders WITH (shards = 4) DISTRIBUTED BY (id) AS SELECT i AS id, md5(i::text) AS reference FROM generate_series(1, 200000) i");
             for (int queryIndex = 0; queryIndex < 2 * BUSY_TEAM_COUNT; queryIndex++) {
@@ -37,8 +37,8 @@ class TeamFloorTest {
             // A ticket that is admitted by the log entry that creates it has equal times.
             assertThat(
                             cluster.queryRows(
-                                    "SELECT reserved_threads = worker_count, attempt, admitted_at = submitted_at FROM gangway.tickets WHERE team = 'idle' ORDER BY ticket_id"))
-                    .containsExactly("t|1|t", "t|1|t");
+                                    "SELECT worker_count > 1, reserved_threads = worker_count, attempt, admitted_at = submitted_at FROM gangway.tickets WHERE team = 'idle' ORDER BY ticket_id"))
+                    .containsExactly("f|t|1|t", "t|t|1|t");
         }
     }
 }

@@ -41,6 +41,10 @@ final class DifferentialReport {
         return comparedCount;
     }
 
+    synchronized List<String> getOracleSqlStates() {
+        return List.copyOf(oracleErrors);
+    }
+
     /** Returns the differences, shortest first. */
     synchronized List<String> getDifferences() {
         return differences.stream()

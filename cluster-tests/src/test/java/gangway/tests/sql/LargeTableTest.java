@@ -46,6 +46,7 @@ final class LargeTableTest {
             }
         }
         report.assertNoDifferences();
+        assertThat(report.getOracleSqlStates()).isSubsetOf("57014");
         assertThat(report.getComparedCount()).isGreaterThanOrEqualTo(roundCount * QUERIES_PER_ROUND);
     }
 
