@@ -53,3 +53,21 @@ A running total written as a self-join is quadratic, and a full join on `OR` is 
 | --- | --- |
 | Periods always make an as-of lookup faster. | Exchange rates went from 70 to 102 until the search became an array. A customer's previous order went from 539 to 2,126, because an open bound on the probe side disabled the range index; it now takes 595. |
 | A partial aggregation below a join pays from a reduction of 1.5. | No query gained, and one plan got worse. The limit is 3 again. |
+
+## Check against TPC-H, TPC-DS and the feature statements
+
+At scale 1, acc8c9c2 answers all 125 statements correctly. It ran beside 0.2.0 on 8 cores, one statement at a time and alternating. Each of
+three rounds after three warm-up rounds took the least elapsed time of three runs. The table has geometric means in milliseconds.
+
+| Build | Suite | 0.2.0 | This build | Over 20% slower |
+| --- | --- | --- | --- | --- |
+| acc8c9c2, default options | H | 35.5, 27.5, 27.4 | 27.0, 23.8, 23.0 | None |
+| | DS | 21.0, 23.7, 26.2 | 17.9, 20.7, 23.5 | q41 (8.8 to 11.1), q83 (11.9 to 14.7), q99 (13.1 to 15.8) |
+| Shortly before 1a216f6a, without the nodes' own warm-up | H | 25.1, 24.0, 24.8 | 27.2, 26.6, 26.4 | 6 |
+| | DS | 19.6, 20.4, 21.0 | 17.9, 18.6, 18.9 | 7 |
+
+The limit of 20% is therefore missed. Only the newer cluster was freshly loaded, and the difference between the two comparisons is not
+explained. q41 has the same plan in both versions; its profile shows more time for decoding and compiling its long predicate.
+
+Of the 20 feature statements with joins, subqueries or set operations, at 2 million rows, 13 are faster than DuckDB on all cores. The other
+seven take 1.2 to 2.1 times as long. In four of them each of the four workers indexes the same broadcast text keys, on one driver.
