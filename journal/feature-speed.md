@@ -54,12 +54,41 @@ Runs make a narrow sort that fits in memory pay for a merge. They stay, because 
 the second copy of the input. The division's loss is unexplained. Its compiled kernel went from 111 and 120 ns per row to
 90 and 73, so slower compilation is the suspect, but a test of that on the shared machine was too noisy to decide.
 
-## What remains
+## What remained
 
 - Text and UUID keys cost 3 to 5 times DuckDB's CPU time in the first run. A UUID is 36 bytes of text, and is hashed for
   the shuffle and again for the table.
 - A `WITH` item runs once per reference, uncorrelated `NOT IN` broadcasts its subquery, and one driver merges a full sort.
 - The first large query after a start took 6.5 to 9 s on 4 cores, against 0.85 s warm. Four workers compile the same code.
+
+## What the slow statements had in common
+
+In 0.3.0, 22 or more of the statements took over twice DuckDB's time at 2 million rows, and at most 8 may. Many were fast once warm, for two reasons:
+
+- **Late compilation.** A kernel is called once per batch, and C2 waited for 600 calls. A worker makes about 250 in one statement, so the first executions ran
+  in profiling code. That is the likely cause of the division's loss above. The threshold is now 20 calls for a method with long loops.
+- **Half of the cores.** The planner counted 1 ns for every scalar operation, so a lone query of text functions got one thread per worker. It now estimates each kind of kernel.
+
+These are single invocations of `bin/benchmark features --systems gangway,duckdb` through JDBC, on an 8-core AMD EPYC (family 26) guest.
+Only the first change was measured alone; the later rows include other work on joins, aggregation and start-up.
+
+| Build | Over twice | `numeric_division`, ms |
+|---|---|---|
+| 0.3.0 | 26 | 164 / 178 / 218 |
+| 0.3.0 with the lower thresholds | 20 | 77 / 80 / 29 |
+| About 9b3f0e70: the estimates, and the first [faster kernels](finance-expressions.md) | 10 | 30 / 22 / 20 |
+| 8ad6f913: the other kernels | 10 | 14 / 17 / 19 |
+| 3a3c61e2: dates written by words, `power(x, 2)`, and an estimate for a top-N by text | 7 | 17 / 21 / 22 |
+
+In three alternating invocations, 3a3c61e2 had 7, 6 and 3, and 0.3.0 had 27, 32 and 30. At acc8c9c2, seeds 90511 to 90513 gave 3, 3 and 6, and another guest gave 7.
+No answer was wrong. `features.tsv` keeps the run with 6.
+
+**The count is noisy, and its margin is small.** The host's load moved DuckDB's geometric mean between 49 and 102 ms, and about ten statements lie near a ratio of 2.
+One build gave 5 and then 1. The only invocation in which DuckDB ran at full speed throughout was that of 8ad6f913.
+
+What is left at or near twice has four causes. Writes are replicated and synced. `COPY TO` formats on one thread of the coordinator. Joins on text or UUID keys build the same
+broadcast table on every worker. And `numeric_arithmetic` and `latest_rows` are mostly a statement's fixed cost, which is also why
+Gangway takes 2.2 to 2.3 times DuckDB's time at 10,000 rows.
 
 ## Wrong guesses
 
