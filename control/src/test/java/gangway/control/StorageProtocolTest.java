@@ -156,6 +156,33 @@ final class StorageProtocolTest {
     }
 
     @Test
+    void keepsFilesForAReaderThatStartsAfterTheirShardHasMovedAwayAndBack() {
+        createTables(1);
+        // A write that stays open suspends rebalancing after its first round.
+        openWrite();
+        StorageWorker worker = startWorker(3);
+        fixture.advanceTime(15_000);
+        long groupId = getCatalog().getTable(1).groupId();
+        FileId file = new FileId(1, 0, getCatalog().getTable(1).writes().getWriteIds(0)[0]);
+        long firstSnapshotId = coordinator.controller.allocateId();
+        coordinator.performEffects(coordinator.controller.pinSnapshot(firstSnapshotId));
+        for (int thirdWorker : List.of(3, 2)) {
+            coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, thirdWorker)));
+            fixture.advanceTime(15_000);
+        }
+        coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, 3)));
+        fixture.advanceTime(1_500);
+        assertThat(getCatalog().getReadableReplicas(1, 0)).contains(3);
+
+        coordinator.performEffects(coordinator.controller.pinSnapshot(coordinator.controller.allocateId()));
+        writeTable(1, /* isCompaction= */ true);
+        coordinator.performEffects(coordinator.controller.releaseSnapshot(firstSnapshotId));
+        fixture.advanceTime(15_000);
+
+        assertThat(worker.files).contains(file);
+    }
+
+    @Test
     void refillsAnEmptyDiskInBoundedPages() {
         createTables(LARGE_TABLE_COUNT);
         StorageWorker replacement = startWorker(1);

@@ -4,7 +4,9 @@ import com.google.common.primitives.Longs;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.StorageManifest.CopyTask;
 import gangway.control.protocol.StorageManifest.FilePins;
+import gangway.control.protocol.StorageManifest.MissingFile;
 import gangway.control.protocol.StorageManifest.ShardFiles;
 import gangway.control.protocol.StorageManifest.TableFiles;
 import gangway.control.protocol.StorageManifest.TableRange;
@@ -47,6 +49,7 @@ final class FileCollector {
      */
     Set<Long> collectFiles(StorageManifest manifest) {
         deleteAbortedFiles(Set.copyOf(manifest.writes().abortedWriteIds()));
+        unmarkCopiedFiles(manifest.copies());
         Set<Long> listedTableIds = findUnreferencedFiles(manifest);
         FilePins pins = manifest.pins();
         if (pins == null) {
@@ -72,6 +75,18 @@ final class FileCollector {
             store.listFiles(TableRange.ALL).stream()
                     .filter(file -> abortedWriteIds.contains(file.writeId()))
                     .forEach(store::deleteFile);
+        }
+    }
+
+    /** A shard that returns to this worker gets new readers of its old files, possibly before a manifest lists their table. */
+    private void unmarkCopiedFiles(List<CopyTask> copies) {
+        for (CopyTask task : copies) {
+            for (MissingFile missing : task.files()) {
+                unreferencedFilesByTable.computeIfPresent(missing.file().tableId(), (_, sinceIndexes) -> {
+                    sinceIndexes.remove(missing.file());
+                    return sinceIndexes.isEmpty() ? null : sinceIndexes;
+                });
+            }
         }
     }
 
