@@ -57,6 +57,20 @@ The options in bold, and these bounds on what was outside every share:
 - Definitions in the catalog are limited by the coordinators, not in the state machine, so that old logs replay unchanged.
 - A write is stopped by polling its writers. A budget for each worker would either fail a skewed write or allow 400 times the limit.
 
+These are all complete runs on a quiet machine. In none did a node exit, or the other team get an error. The limit is still missed.
+
+| Build | Scale | Passed | Failures |
+|---|---|---|---|
+| Before the last seven kinds were added | 10 | 82 of 83 | The long `UNION ALL`, since fixed. |
+| About 9cd19057 | 1 | 72 of 72 | |
+| a06ede75 | 10 | 88 of 90 | 1.2 s, a pause of the test's own JVM, whose heap was then touched in full. 1.6 s beside `DISTINCT` of 450,000 long strings, when two workers collected for 76 to 97% of the time despite the throttle. |
+| acc8c9c2 | 10 | 89 of 90 | 7.4 s beside strings of 6 MB, without a collection pause. The others took at most 0.65 s. |
+| acc8c9c2 | 1 | 71 of 72 | `DISTINCT` of 200 KB strings exhausted the heap in one of the noisy team's queries. The longest query took 0.76 s. |
+
+The 7.4 s probably come from the spare carrier, which serves only light teams. Since f33a4861, a team stops being light once it is ahead of
+the last regular turn, and no such turn starts while the noisy team's calls last. This is from reading the code. Giving the
+carrier to any team while another holds all cores has not been tried.
+
 ## Wrong guesses
 
 - **The remaining stalls are collection pauses.** On the coordinator they were at most 0.7 s; the rest was its carriers.

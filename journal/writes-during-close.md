@@ -42,6 +42,9 @@ delayed the first most. All answers and totals were right, and no write failed.
 The warm close takes 1.31 times as long in the median, and the limit is 1.25. The writes' own CPU does not explain that. Small
 segments may: opening scans took 2.6% of the workers' time, and reading chunk metadata 1.4%.
 
+On 8 cores with the default weight, acc8c9c2 still misses the schedule, at 35.0 / 35.2 / 33.2 inserts per second. Its cold close takes
+59.9 / 56.4 / 58.3 s with the writers, and 49.6 / 40.2 / 39.9 s without. In one run each, 0.2.0 took 206 and 147 s.
+
 ## Wrong guesses
 
 - **The writers wait for admission.** They did, for up to 6 s, in the first 20 s. They stayed behind after those waits had ended.
