@@ -55,3 +55,21 @@ finish, so the last column is the better measure of an order.
   bounds their gain.
 
 Wrong guess: running giants one after another would halve their p99. It shortens only their mean.
+
+## The worker's own carriers
+
+On the JDK's scheduler, all drivers shared one pool of carriers. An unprivileged thread cannot regain a lowered priority, so a lookup ran at the same nice value
+as a flood, and it waited for a core while every driver was in a step without a checkpoint. Each switch also woke a carrier and read the CPU clock twice.
+
+| Option | Assessment |
+|---|---|
+| A platform thread per driver, lowered once it is heavy | Public API, but 256 threads per worker, and it lost above. |
+| The JDK's pool, with a kernel slice length per driver | Reversible, but needs Linux 6.12, and longer slices did not lower the p99. |
+| **An executor of our own for each virtual thread** (ece1eeb2) | Two pools of carriers. A carrier takes the next driver itself, and reads its clock at most every 200 µs. |
+
+JDK 25 offers the last only through a package-private constructor, so workers open `java.lang`. The launcher accepts no other JDK. By itself the change left both closes as they
+were: 9.3 s against 9.4 and 9.1 for month-end, and 28.7 against 28.4 for the full close. The clock reads had seemed to be 7% of month-end's worker CPU in a profile, but the tickets' CPU time stayed at 39 s against 39 and 41.
+
+**A deadlock.** At first, a driver that was woken to take a contended lock also went through the scheduler. A carrier then waited for a JDK lock, while linking a
+`VarHandle`, behind the very driver that it had just unmounted. Any lazily linked lambda under the scheduler's lock could do the same. Since 42fb7346 such a driver continues on the JDK's scheduler
+up to its next checkpoint, so nothing that it needs can wait for it. Afterwards, 200 worker starts with 12 concurrent first queries all succeeded.

@@ -86,3 +86,46 @@ worker a fifth driver. Alternating runs on an idle machine, with 1,500 clients a
 
 The idle cores came mostly from the contended machine. The gain is within the range of the runs, and more drivers cost
 flood latency, so 3ea0fe1 removes the change.
+
+## Third round: 8 cores
+
+In 0.3.0, a flood raised the others' p99 from 10 to 100 ms. Safepoint logs showed why: the workers paused 69 times in 15 s, for 40 ms on average
+and 127 ms at most, and a quarter of the queries overlapped a pause. Each young collection copies about 150 MB of the giants' tables. The other queries' p99 was still 43 ms.
+
+The workers now have [two kinds of carriers](driver-scheduling.md#the-workers-own-carriers). On one cluster, with 2,000 unchecked queries per row:
+
+| Background carriers | Median (ms) | p99 (ms) | p99 outside pauses (ms) |
+|---|---|---|---|
+| No flood | 5.8 | 11 | 11 |
+| Nice 5 | 13.8 | 86 | 37 |
+| **Nice 10** | 11.5 | 74 | 32 |
+| And kernel slices of 50 ms | 9.6 | 83 | 39 |
+| And 2 per worker, not 4 | 7.3 | 72 | 28 |
+| Nice 19, with those slices | 7.6 | 74 | 33 |
+| `SCHED_IDLE` | 6.9 | 49 | 26 |
+
+Nice 10 stays, because a starved carrier delays its whole JVM: at nice 19, cold workers needed 7 to 16 ms on average to reach a safepoint.
+
+Only a concurrent collector removes the pauses. These are runs of `bin/benchmark flood`, on two machines whose idle p99 drifted from 11 to 25 ms:
+
+| Workers' collector | Drivers per worker | p99 with the flood (ms) | Ratio |
+|---|---|---|---|
+| **Parallel** | 4 | 106, 119 | 7.2, 8.4 |
+| Shenandoah | 4 | 50, 50 | 4.2, 3.3 |
+| Shenandoah | 2 | 37, 37, 34, 33 | 1.4, 1.6, 1.5, 2.3 |
+| ZGC | 2 | 27, 26, 37, 33 | 2.3, 2.2, 2.1, 2.0 |
+
+G1 with a goal of 5 ms paused for 105 ms on average in one cold trial. In full closes that spilled, ZGC's workers used 313 and 283 CPU seconds against 267 and 250.
+Its heap had no huge pages there. Shenandoah's used 195 and 165, against 169 and 154 in an earlier build.
+
+The close is the main job, so the parallel collector stays the default, and **the goal of 2 is missed**. `conf/low-pause-worker-jvm.options` selects ZGC.
+
+| acc8c9c2, seed 70451, 5,000 checked samples per run | p99 without the flood (ms) | With it (ms) | Ratio |
+|---|---|---|---|
+| Parallel | 38 / 26 / 18 / 14 / 14 | 184 / 104 / 150 / 179 / 123 | 4.8 / 3.9 / 8.6 / 13.0 / 9.1 |
+| ZGC | 19 / 16 / 19 / 19 / 19 | 60 / 53 / 58 / 55 / 59 | 3.1 / 3.3 / 3.1 / 2.8 / 3.1 |
+
+A local cluster keeps 4 drivers per worker on 8 cores. Two left the closes unchanged, but would halve a single worker's parallelism, and did not reach the goal in every run either.
+Reusing the engine's large arrays, so that collections become rare, would remove the trade-off.
+
+Wrong guess: the scheduler's order or slices decide the p99 during a flood. With the default collector, the new carriers did not improve the ratio at all.

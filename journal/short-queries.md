@@ -54,3 +54,84 @@ work must be done first. Only `backfill`, a higher limit or a higher weight for 
   release and the next start, whereas a large team with a few threads is bound by that latency and not by its CPU share.
 - **The scheduler takes a tenth of a worker's CPU**, as a profile on a busy machine showed. Its two reads of the thread's CPU
   clock per switch take 0.7 µs each. The kernel probably preempts at that system call, and the sampler counts the wait.
+
+## Second round
+
+### Where the time goes
+
+In 0.3.0 on 8 cores, the full close took 28.4 s at scale 1. The slowest 2% of narrow queries spent 71 ms before their ticket,
+17,976 ms in the admission queue and 49 ms after it. All belonged to the largest team or to one that sends giants. Narrow queries
+are 5% of the workers' CPU time. Nearly every team had a queue, because the workers' 256 threads run out before any team's 48.
+
+Under FIFO, a narrow query starts once its team's earlier tickets have been *admitted*. A large query that is admitted but not run is
+*parked*: it costs a thread and no CPU. So there are two levers: park more queries, and give blocked teams more than their share.
+
+A discrete model of one pooled CPU and four thread ledgers replayed the measured CPU times. Cells are percentages of the time to finish.
+
+| Model | Full close: p99 | Narrow p99 | Month-end: p99 | Narrow p99 |
+|---|---|---|---|---|
+| 0.3.0 | 63 | 57 | 58 | 55 |
+| One thread per query, exact shares | 61 | 48 | 56 | 38 |
+| And loans of 3 s, with 40 ms from a release to the next start | 63 | 39 | 57 | 39 |
+| And unlimited loans | 67 | 37 | 57 | 39 |
+| Or loans of 3 s and 512 threads | 69 | 24 | 60 | 23 |
+
+With 256 threads and that latency, the best order that we modelled gave 32 to 34%, so the goal of 40% is near the bound.
+
+### Options
+
+Warm full closes at scale 1 and seed 7101 on an 8-core virtual machine, whose speed drifts by up to a factor of 1.8. Options were switched
+on one running cluster at about 2ac7660e, and every answer was right. The first five rows ran within four minutes.
+
+| Option | Time (s) | p99 (%) | Narrow p99 (%) |
+|---|---|---|---|
+| None of the three below | 26.5, 26.2 | 70, 68 | 63, 62 |
+| **Quanta, loans and one thread per query** | 29.3 | 64 | 49 |
+| Without loans | 28.4 | 61 | 53 |
+| Without quanta | 28.6 | 64 | 54 |
+| With a thread per task | 26.6 | 62 | 56 |
+| All three, two minutes earlier | 22.6, 21.4 | 63, 60 | 48, 47 |
+| All three, on a cluster with `--worker-threads 512` | 23.2, 24.9 | 64, 64 | 38, 40 |
+
+- **Quanta** (d8ee9154) order teams by the virtual finish time of their next query, as weighted fair queueing orders packets.
+- **Loans** (ece1eeb2) pass a team's turn to short queries, or to the long ones that block them. With `backfill` they are essential: 16% against 37% without.
+- **One thread per query** (ece1eeb2) lets a plan's tasks [take turns](vectors-under-load.md#one-thread-for-all-tasks) on a permit. In four comparisons the close took 1.02, 0.98, 1.00 and 1.09 times as long.
+
+These lost, in earlier builds:
+
+| Option | Narrow p99 (%) | Why it lost |
+|---|---|---|
+| A weight in proportion to the team's tickets, for 10 s (ea9849f7, replaced by 3fd057b6) | 52, 61, 58 without loans; 46, 40, 44 with them, against 49 | It helps the largest team and hurts those with giants. The rest of its gain does not justify inexact weights. |
+| Teams with a burst pool their threads, oldest head first (3fd057b6, removed by 98a1fef7) | 54, 55, against 55 | No gain. |
+| Loans that never interrupt a quantum (b0b875ce) | 55 | Most of their gain is lost. The rule now applies only while memory is half full. |
+| A team's second quantum waits for its first (d8ee9154, removed by 2ac7660e) | 49, 46, against 48 | No gain. |
+| Loans of 6 s; a limit of 4 ms for short queries; deadlines of 150 times the size; no deferred commits | 50; 47; 51; 53, against 49, 46 | No gain. |
+| Slices of 10 ms | 50, against 51, on 16 cores | No gain, and on 8 cores none in worker CPU time. |
+
+With `backfill`, short tickets also precede other teams in admission. On month-end with 16 cores, narrow p99 was 40% without that, 18% if they
+may hold a quarter of the threads, and 13% with 60%. They now may hold half. Under FIFO the same preference gained nothing.
+
+### Decision
+
+All three stay. Commit f33a4861, which also has a faster engine, alternated with 0.3.0 on new clusters. Each figure follows one replay of the same trace, and every answer was right.
+
+| 8 cores, scale 1 | Time to finish (s) | p99 (s) | Narrow p99 (% of the time) | Median team's p99 (s) |
+|---|---|---|---|---|
+| Full close, 0.3.0 | 35.7 / 38.9 / 39.1 | 24.8 / 28.4 / 27.2 | 60 / 65 / 62 | 8.1 / 9.2 / 8.5 |
+| Now | 29.8 / 26.4 / 22.8 | 19.0 / 16.3 / 14.1 | 51 / 42 / 48 | 9.8 / 7.4 / 7.7 |
+| With `backfill`, 0.3.0 | 33.0 / 34.4 / 29.1 | 21.6 / 25.6 / 18.9 | 45 / 53 / 47 | 7.4 / 9.6 / 6.0 |
+| Now | 30.3 / 24.7 / 25.8 | 22.8 / 17.9 / 18.8 | 22 / 18 / 19 | 11.0 / 8.8 / 9.5 |
+| Month-end, 0.3.0 | 10.1 / 11.4 / 8.2 | 7.3 / 8.3 / 5.7 | 67 / 71 / 65 | 2.0 / 2.2 / 1.6 |
+| Now | 10.1 / 10.5 / 10.3 | 6.1 / 6.8 / 6.3 | 43 / 53 / 54 | 2.9 / 3.5 / 3.3 |
+| With `backfill`, 0.3.0 | 10.1 / 10.7 / 7.9 | 6.4 / 6.7 / 5.1 | 45 / 44 / 44 | 2.2 / 2.2 / 1.4 |
+| Now | 10.8 / 9.5 / 9.2 | 7.2 / 6.3 / 6.0 | 28 / 32 / 28 | 4.2 / 3.6 / 3.7 |
+
+**The goals of 40% and 15% are missed.** Small teams pay for the gain, by up to 2 s on month-end. With `backfill`, the full close's p99 is 15% above that of FIFO, because clients send their
+second queries sooner and the long ones among them then wait longer. More threads per worker are the remaining lever.
+
+### Wrong guesses
+
+- **A slice for each team's oldest query is a harmless guard against starvation, and so are the first 2 ms of every query.** Both start parked giants, which then
+  hold memory. Workers spilled up to 900 MB, and used 128 CPU seconds against 98 without the two. The guard now serves long queries in their normal order.
+- **A team that leaves the run queue can rejoin at the current virtual time.** With quanta, others are a whole quantum ahead by then, so a large query that blocks would wait again each time. Review found this; 2ac7660e keeps its position.
+- **Lending gains nothing** (first round). That version lent by deadline, and this one only for the sake of short queries.

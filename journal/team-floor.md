@@ -66,3 +66,25 @@ A log of commands needs the old policy for replay, so each policy change would n
   time. Its first slices had probably included long pauses, and it then waited until every other team had received as much.
 - **The head's own threads are a harmless tie-breaker.** They are divided by the weight too, and so favoured the heavier team
   by 11%.
+
+## Weights on real processes
+
+`bin/benchmark weights` on 8 cores. Cells are the range of finished queries over the weighted share in 30 s. CPU time was within 0.08 of that on a quiet machine.
+
+| Option | 12 teams of weights 1, 2 and 4 | 59 teams of weight 1, and one of 100 |
+|---|---|---|
+| A team without a runnable thread saves 8 ms per core | 0.99 to 1.01 | 0.81 to 1.38 |
+| 100 ms per core | 0.98 to 1.01 | 0.55 to 1.92 |
+| 8 ms per core and weight, and nothing after an idle period | 0.92 to 1.11; 0.89 to 1.04 | 0.89 to 1.10; 0.76 to 1.28 |
+| The same beside 8 busy loops of another program | 0.76 to 1.52 | 0.52 to 2.66 |
+| **And a bound on a light team's lead** (f33a4861) | 0.91 to 1.05; 0.93 to 1.06 | 0.87 to 1.11; 0.93 to 1.19; 0.86 to 1.26 |
+| The same beside the busy loops | 0.76 to 1.17 | Not measured |
+| The same without them, with seed 70451 | 0.91 to 1.06; 0.96 to 1.02; 0.95 to 1.04 | 0.93 to 1.88; 0.77 to 1.08; 0.97 to 1.16 |
+
+The goal of 15% is met for 12 teams on a quiet machine. With 60 it is **missed** in five of six runs. A team of weight 1 finishes only 40 to 60 queries in such a run, and the cause of the outliers is unknown.
+
+Wrong guess: more credit helps the heavy team, whose threads are often all in transit. It helped the 59 new teams, which together began 24 s ahead.
+
+The admission order now uses the threads held, corrected by the average by at most one grant. With the plain average, the largest team had no query on a worker for two seconds after it had used idle threads.
+
+Experimental builds that changed the policy under one version lost a committed `ALTER TEAM` in a restart. The probable cause is that a replay with fewer events ignores the commands that acknowledge them. Since cbd89d0d a manager stops if its decisions differ from the logged ones.

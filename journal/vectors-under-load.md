@@ -34,3 +34,12 @@ Each option alone, in the setting of [driver scheduling](driver-scheduling.md#la
 
 At equal time to finish, shrinking takes about 0.3 s from narrow queries' p99 and adds 0.7 s to that of giants. Buffering
 was expected to let twice as many giants in, and so to free their teams' lookups. It gained nothing measurable.
+
+## One thread for all tasks
+
+A giant needs 2 to 5 threads per worker even at one per task, so a team could admit only about 16 of them. 0.3.0's minimal vector ran stages one after another and stored
+their shuffles, which it allowed up to 32 MiB per worker. Five of the full close's seven largest shuffles are at or above that.
+
+Since ece1eeb2 the tasks share the permit instead: a driver passes it on when it blocks, or after 10 ms. Nothing is stored, so the limit and the fallback for lack of space are gone.
+A blocked driver holds no permit, so there is no hold-and-wait. [Short queries](short-queries.md#second-round) has the gain. Plans above 1 s of estimated CPU time per worker keep a thread
+per task, because they may outlast the burst.
