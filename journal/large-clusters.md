@@ -127,6 +127,58 @@ The full close ran on 400 workers at scale 4, seed 4712. [Benchmarks](../docs/be
 Open problems:
 
 - **Two attempts waited 48 and 60 s for a keep-alive** in the first round, and then succeeded on retry. The waiting workers were on a machine that had restarted after a power loss.
-  The stalls began during the partial partition of another machine. The cause was not found.
+  The stalls began during the partial partition of another machine. [0.4.0 fixes the probable cause](worker-health.md#detection-within-a-second).
 - **Two closes without faults took 33 s after the second round, against 22 s before the first.** The build, the 5,000 tables, the replicas' placement after the faults and the
   machines' speed may each have differed. The same build and tables took 27 and 29 s during the first round.
+
+## Release 0.4.0
+
+0.2.0 and acc8c9c2 ran side by side on the same machines and took turns, with TLS and default JVM options for 4 GiB per worker. 25 workers had 21 million rows of
+month-end, seed 8117, and 400 workers had 333 million. Every answer was checked, and none was wrong. [Wide exchanges](wide-exchanges.md) has the changes.
+
+| Measure | 0.2.0 | acc8c9c2 | Target |
+| --- | --- | --- | --- |
+| Scans per second, 25 workers | 500 / 528 / 558 | 582 / 583 / 615 | |
+| Scans per second, 400 workers | 262 / 259 / 276 | 347 / 374 / 361 | |
+| Scan efficiency, of the medians | 50% | **62%** | 80% |
+| Month-end (s), 25 workers | 10.1 / 7.3 / 7.5 | 5.4 / 6.4 / 6.8 | |
+| Month-end (s), 400 workers | 21.4 / 20.6 / 18.3 | 20.3 / 13.2 / 15.3 | |
+| Month-end efficiency | 36% | **42%** | 65% |
+| First close at once after a restart (s), 25 workers | 20.5 / 20.5 / 22.3: 2.7x | 15.9 / 16.1 / 14.3: **2.5x** | 1.4x |
+| The same 70 s after the restart | | 8.0 / 7.7 / 8.0: 1.2x | |
+| First close after the load (s), 400 workers | 37.9: 1.8x | 19.1: 1.25x | 1.4x |
+| CPU of each worker in a nearly empty query (ms), 4 workers | 0.21 / 0.22 / 0.23 / 0.27 / 0.23 | 0.38 / 0.26 / 0.27 / 0.30 / 0.26 | 0.5 |
+
+Bold figures miss their target. The 400 workers were still getting faster: their next six closes took 11.4 to 15.2 s beside four writers, which would be 54%, and 1.6x for the first close.
+During scans, their machines were 41 to 82% busy and drivers had 45% of the cores. Probably each scan still waits for its slowest worker. 0.2.0 had 65% on
+other machines, so the machines matter as much as the release. A nearly empty task became about 15% dearer, and on another machine it cost 1.04, 0.40 and 0.37 ms soon after a start.
+
+Beside four writers, 5,000 more tables changed nothing that could be measured, and the leader did not change:
+
+| Tables | Lookup p99 (ms), 64 clients | Month-end (s) |
+| --- | --- | --- |
+| 10 | 91 / 91 / 65 | 12.3 / 14.1 / 11.4 |
+| 5,010 | 69 / 62 / 63 | 15.2 / 11.8 / 11.5 |
+
+psql's `\d` then took at most 0.41 s, `getColumns` 0.12 s and the console 0.40 s. Without the writers, a 1,000-row insert took a median of 84 / 80 / 79 ms.
+
+### The full close with faults
+
+Six closes of 80 million rows ran beside those tables and writers and `bin/test-faults record`. The checker found no violation in its 28,621 requests, and the four writers' row count was exact.
+Audit logs are not synced, so the power loss erased the earlier part of eight and left zero bytes there, which were removed before the check.
+
+| Faults during the close | Seconds | Failed queries of 6,000 |
+| --- | --- | --- |
+| None | 15.1, 13.7 | 0 |
+| Power loss of a worker machine, and 20 s later of a coordinator machine | 48.1 | **61** |
+| Power loss of the leader | 16.2 | 275, each at once, probably on a connection to the machine lost before |
+| A worker machine paused | 18.5 | 0 |
+| A worker machine cut off | 19.1 | 0 |
+
+A partial partition followed, under the recorded clients and the writers only.
+
+**The 61 failures are a regression.** After the power loss, all shuffles started again at once, and the network dropped 1.9 million packets in 14 s. Healthy workers
+were marked dead or unreachable, which repeated more shuffles, until tickets had used their 8 attempts. The probable cause is that shuffles now have larger windows and more direct
+streams, together with faster verdicts. The [limit that was built for such bursts](wide-exchanges.md#wrong-guesses) had been removed, and there was no machine time to try it again.
+
+The five managers also needed 45 s to form their first quorum, on two shared cores each and with 900 nodes connecting. The cause was not examined.

@@ -32,9 +32,20 @@ that the shared machine's load matters little. Each cell is one run: seconds wit
 The first 15 s are lost, because a query starts without splits. `gangway.split_reads` avoids that. It is off by default,
 since a short read would take at least six rounds in place of one. With it, 1,000 random queries, of which 739 could be split, matched PostgreSQL.
 
+With real work, at a6106749: five one-core workers with TLS scan 60 million rows twice and hash their text. 0.2.0 took turns with these runs, and failed each after 120 s.
+
+| Query | Without faults (s) | With the kills (s) | Ratio |
+| --- | --- | --- | --- |
+| Local join and aggregate | 59.2 / 56.1 / 50.0 | 111.5 / 102.9 / 99.3 | 1.88 / 1.83 / 1.99 |
+| Shuffle join | 59.8 / 63.7 / 59.9 | 118.1 / 108.3 / 132.3 | 1.98 / 1.70 / 2.21 |
+
+Earlier builds had 2.11, 1.89 and 1.88 for the first, so its target of 2 is met with no margin. A split has a fixed cost of about 0.9 s, and its size is near Young's optimum for that.
+
 ## Wrong guesses
 
 - **Using a returned worker at once is faster.** The table shows no gain: its cold JVM added about 1.3 s to its first split,
   and the next kill came 10 s later. It stays for queries that run on for minutes, where the gain was not measured.
 - **An attempt that ran for 2 s is a long query.** On 400 busy workers, most attempts wait that long, and each split waits
   again. Splits now start only if a task had worked for 2 s, or at the third loss.
+- **Splits by key range would be cheaper, since they skip segments.** They were built and dropped: the work of real tables lies in few ranges, which defeats the choice of a split's size.
+- **1 GiB is a safe bound for the kept output.** On 400 workers, a whole shuffle went through one coordinator for over 76 s. The bound is now 32 MiB for each second of lost work.

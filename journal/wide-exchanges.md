@@ -47,7 +47,8 @@ tasks on at most 512 workers: that wins on 80 workers and is within the noise on
 
 ## Wrong guesses
 
-- **A limit on each worker's bytes in the network would help.** 24 concurrent direct shuffles between all 400 workers had lost 122,000 packets in 2 s and stalled for
-  1 to 3 s. With fewer tasks, the close lost none, with or without the limit. It was removed, and that burst was not run again.
+- **A close without faults shows whether a worker's bytes in the network need a limit.** 24 concurrent direct shuffles between all 400 workers had lost 122,000 packets in 2 s and stalled for
+  1 to 3 s. With fewer tasks, the close lost none, with or without the limit. a6106749 removed it. A power loss in the final run then
+  caused [just such a burst](large-clusters.md#the-full-close-with-faults). Try the limit against that first, and a random delay before a wide retry.
 - **A moving average of the backlog, or a count of the coordinator's own running tasks, would choose better replicas.** Neither made a difference in a simulation.
 - **Avoiding a worker with a long queue would shorten the close.** It took 6.9 instead of 5.9 s.
