@@ -143,12 +143,14 @@ public final class CpuScheduler {
         for (CpuAccount account = closedAccounts.poll(); account != null; account = closedAccounts.poll()) {
             account.team.finishQuery(account.deadline, nowNanos);
         }
+        boolean hasAvailableCore = countAvailableCores(/* isBackground= */ true) > 0;
         // Light teams together may run one thread more than any one of them, whose steps may have no checkpoints.
-        ScheduledThread thread = foreground.getBusyCount() <= coreCount ? runQueue.pollLightThread(nowNanos) : null;
+        ScheduledThread thread =
+                foreground.getBusyCount() <= coreCount ? runQueue.pollLightThread(hasAvailableCore, nowNanos) : null;
         if (thread != null) {
             return assignCarrier(thread, foreground);
         }
-        thread = countAvailableCores(/* isBackground= */ true) > 0 ? runQueue.pollThread(nowNanos) : null;
+        thread = hasAvailableCore ? runQueue.pollThread(nowNanos) : null;
         return thread == null ? null : assignCarrier(thread, background);
     }
 

@@ -22,6 +22,9 @@ final class RunQueue<T> {
     /** A light team may use its fraction this far in advance. */
     private static final long LIGHT_BURST_NANOS = 500_000_000;
 
+    /** After this long without a regular turn, all cores are taken to be in steps without checkpoints. */
+    private static final long STALLED_TURN_NANOS = 100_000_000;
+
     /** The longest time for which a team lends its turns at once, and thus the most that loans delay its queries. */
     private static final long MAX_LENT_NANOS = 3_000_000_000L;
 
@@ -49,6 +52,7 @@ final class RunQueue<T> {
     /** The greatest virtual time at which a team has had a regular turn. */
     private double leadingVirtualNanos;
 
+    private long lastRegularTurnAtNanos;
     private boolean isMemoryScarce;
 
     RunQueue(int coreCount) {
@@ -89,10 +93,10 @@ final class RunQueue<T> {
 
     /** Returns the next thread of the light team with the least recent use, or null. */
     @Nullable
-    T pollLightThread(long nowNanos) {
+    T pollLightThread(boolean hasAvailableCore, long nowNanos) {
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
-            if (isLight(team, nowNanos)
+            if (isLight(team, hasAvailableCore, nowNanos)
                     && team.runningCount < coreCount
                     && (next == null || team.paidAtNanos < next.paidAtNanos)) {
                 next = team;
@@ -127,6 +131,7 @@ final class RunQueue<T> {
                     + LOAN_EXPIRY_FACTOR * (nowNanos - owner.lastTurnAtNanos);
         }
         owner.lastTurnAtNanos = nowNanos;
+        lastRegularTurnAtNanos = nowNanos;
         return removeNextThread(borrower != null ? borrower : owner, nowNanos);
     }
 
@@ -139,11 +144,13 @@ final class RunQueue<T> {
     }
 
     /** A quantum that is far larger than the burst would hold its memory for long, so it waits for a regular turn. */
-    private boolean isLight(TeamRunQueue<T> team, long nowNanos) {
+    private boolean isLight(TeamRunQueue<T> team, boolean hasAvailableCore, long nowNanos) {
         double burstCpuNanos = (double) LIGHT_BURST_NANOS * coreCount / runnableTeams.size();
         double leadNanos = (team.virtualNanos - leadingVirtualNanos) * team.getWeight();
+        // Virtual time stands still during a stall, so every team that runs would soon be too far ahead.
+        boolean isStalled = !hasAvailableCore && nowNanos - lastRegularTurnAtNanos > STALLED_TURN_NANOS;
         return team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS
-                && leadNanos <= LIGHT_FRACTION * burstCpuNanos
+                && (leadNanos <= LIGHT_FRACTION * burstCpuNanos || isStalled)
                 && !team.isWarmUp
                 && !team.hasQueuedShortTicket()
                 && team.getNextQuery().getRemainingQuantumNanos() <= burstCpuNanos;

@@ -78,6 +78,18 @@ class RunQueueTest {
     }
 
     @Test
+    void keepsTeamLightWhileAnotherHoldsEveryCoreWithoutCheckpoints() {
+        FakeThread light = new FakeThread(createTeam(1), 1);
+        for (int count = 0; count < 5000; count++) {
+            assertThat(queue.pollLightThread(/* hasAvailableCore= */ false, nowNanos))
+                    .isSameAs(light);
+            light.runSlice();
+            nowNanos += 10 * SLICE_NANOS;
+            queue.addThread(light, light.team, light.query, nowNanos);
+        }
+    }
+
+    @Test
     void runsLargeQueriesOfDifferentTeamsInSequence() {
         FakeThread first = new FakeThread(createQueuedTeam(), 100);
         FakeThread second = new FakeThread(createQueuedTeam(), 101);
@@ -154,7 +166,7 @@ class RunQueueTest {
     private Multiset<FakeThread> runSlices(int sliceCount) {
         Multiset<FakeThread> slices = HashMultiset.create();
         while (slices.size() < sliceCount) {
-            FakeThread lightThread = queue.pollLightThread(nowNanos);
+            FakeThread lightThread = queue.pollLightThread(/* hasAvailableCore= */ true, nowNanos);
             FakeThread thread = lightThread != null ? lightThread : requireNonNull(queue.pollThread(nowNanos));
             slices.add(thread);
             thread.runSlice();
