@@ -53,7 +53,7 @@ public final class RetryPolicy {
     private @Nullable SqlError ticketLoss;
 
     private int attempt;
-    private int lastAttemptWithProgress;
+    private int uncountedAttemptCount;
     private int longLossCount;
 
     /** {@code isInputReplayable} tells whether the rows that the client has sent, if any, can be read again. */
@@ -92,7 +92,7 @@ public final class RetryPolicy {
 
     /** An attempt that has finished a split does not count against the limit. */
     public void onSplitFinished() {
-        lastAttemptWithProgress = attempt;
+        uncountedAttemptCount = attempt;
     }
 
     /** Returns whether the client may read the running attempt's rows. If so, there will be no other attempt. */
@@ -126,7 +126,7 @@ public final class RetryPolicy {
             return onCancelled(error);
         }
         mayReplaceTicket = false;
-        lastAttemptWithProgress = 0;
+        uncountedAttemptCount = 0;
         if (!isAttemptRunning) {
             return new SubmitTicket();
         }
@@ -161,8 +161,14 @@ public final class RetryPolicy {
         return hasAttemptLeft() ? new Outcome.Retry(demand, error) : new Outcome.Failed(error);
     }
 
+    /** Like {@link #createRetry}, for a grant under which nothing ran. It does not count as an attempt. */
+    public Outcome returnUnusedGrant(@Nullable Demand demand, SqlError error) {
+        uncountedAttemptCount++;
+        return createRetry(demand, error);
+    }
+
     private boolean hasAttemptLeft() {
-        return attempt - lastAttemptWithProgress < TicketRegistry.MAX_ATTEMPT_COUNT
+        return attempt - uncountedAttemptCount < TicketRegistry.MAX_ATTEMPT_COUNT
                 && attempt < TicketRegistry.MAX_GRANT_COUNT;
     }
 

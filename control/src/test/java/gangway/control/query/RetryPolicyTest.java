@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.protocol.Outcome;
+import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.plan.ResourceVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,5 +44,15 @@ final class RetryPolicyTest {
         assertThat(policy.tryPublishResult()).isFalse();
         assertThat(policy.onAttemptEnded(null)).isEqualTo(new RetryPolicy.SubmitTicket());
         assertThat(policy.onTicketEnded(LOSS.error())).isEqualTo(new RetryPolicy.EndTicket(LOSS.error()));
+    }
+
+    @Test
+    void countsAnUnusedGrantOnlyAgainstTheGrantLimit() {
+        for (int attempt = 1; attempt <= TicketRegistry.MAX_GRANT_COUNT; attempt++) {
+            policy.onGranted(new Grant(1, 1, attempt, 1, "team", 1, 1, ResourceVector.EMPTY, new long[0], false, 0, 0));
+
+            assertThat(policy.returnUnusedGrant(null, LOSS.error()) instanceof Outcome.Retry)
+                    .isEqualTo(attempt < TicketRegistry.MAX_GRANT_COUNT);
+        }
     }
 }

@@ -246,7 +246,7 @@ final class QueryExecution implements Attempt.Listener {
             Catalog catalog = specification.applyTransaction(committedCatalog);
             DistributedPlan plan = requireNonNull(plans).selectPlan(catalog, grant.vector());
             if (plan == null) {
-                releaseGrant(grant, List.of(), 0, retries.createRetry(plans.getDemand(), PLAN_INVALID));
+                releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(plans.getDemand(), PLAN_INVALID));
                 return;
             }
             handle.setReadSet(new ReadSet(

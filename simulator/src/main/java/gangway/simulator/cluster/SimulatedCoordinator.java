@@ -238,7 +238,7 @@ final class SimulatedCoordinator extends SimulatedNode {
                     query,
                     grant,
                     List.of(),
-                    query.retries.createRetry(plan == null ? null : plan.toDemand(), PLAN_INVALID));
+                    query.retries.returnUnusedGrant(plan == null ? null : plan.toDemand(), PLAN_INVALID));
             return;
         }
         if (grant.vector().getWorkerCount() == 0) {
