@@ -9,6 +9,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Give every team a share of every resource](team-shares.md)
 - [Shorten the close's p99 within FIFO order and fair shares](short-queries.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
+- [Keep another team's queries under a second during any overload](noisy-neighbors.md)
 - [Shrink a task's threads while its team has many statements in flight](vectors-under-load.md)
 - [Make a wide grant cheap in the ledger](grant-rate.md)
 - [Share cores among drivers that outnumber them](driver-scheduling.md)
@@ -18,6 +19,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Replicate the manager with a library, and survive stale disks](raft.md)
 - [One lease per coordinator boot, an exactly-once channel, and fences in log order](leases-and-fencing.md)
 - [Make a catalog commit cost what it changes](catalog.md)
+- [Find what still grows with the table count](many-tables.md)
+- [Take the disk and the collector out of the manager's lock](manager-lock.md)
 - [Version the rules that replay the Raft log](stored-formats.md)
 - [Convert the log of 0.2.0 at a committed entry](log-conversion.md)
 - [Detect any loss inside an attempt, and repeat the attempt](attempt-failures.md)
@@ -34,6 +37,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Keep statistics current without reading deleted rows](statistics.md)
 - [Make removals and retries safe without locks](transaction-safety.md)
 - [Detect conflicts by row, and compact beside updates](row-conflicts.md)
+- [Give a small insert few writers](small-inserts.md)
+- [Keep the writers' schedule during a cold close](writes-during-close.md)
 - [Parse CSV on bytes, and read a user's file twice](csv-reading.md)
 - [Refuse a file that has two readings](loader-ambiguity.md)
 - [Load CSV and Parquet faster](load-speed.md)
@@ -49,6 +54,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Run a recursive query under one grant](recursive-queries.md)
 - [Choose join order, distribution and early aggregation in one search](join-planning.md)
 - [Give ordinary warehouse SQL a linear plan](join-rewrites.md)
+- [Transfer join keys to every scan that they can restrict](key-transfer.md)
+- [Remove the plans that cost 10 to 100 times too much](join-cliffs.md)
 - [Plan once per statement shape, schedule once per execution](plan-cache.md)
 - [Keep the vector as small as the work](stage-scheduling.md)
 
@@ -60,13 +67,20 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Reduce the workers' CPU time on month-end](engine-speed.md)
 - [Time every SQL feature on an unfamiliar schema, and close the worst gaps](feature-speed.md)
 - [Join on sparse ids, text and validity periods](join-kernels.md)
+- [One hash index for joins, and less work around it](join-hash-index.md)
 - [Make hash partitions and text keys cheaper](grouping-on-text.md)
+- [Look up keys by hash first, and keep states unboxed](key-tables.md)
+- [Move fewer bytes through exchanges and hash partitions](page-encoding.md)
 - [Give DISTINCT aggregates and percentiles a partial step](distinct-aggregates.md)
+- [Keep every DISTINCT set within the CPU cache](distinct-sets.md)
 - [Sort once, evaluate windows by batch, and limit ranks before sorting](sorts-and-windows.md)
+- [Sort short runs by counting, and avoid sorts for windows](short-run-sort.md)
+- [How far grouping, DISTINCT and windows are from the hardware's limit](operator-roofline.md)
 - [Keep the cost per row level when operators spill](spill-scaling.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
 - [Evaluate fewer rows: once per value, by range, and cheapest first](scalar-evaluation.md)
 - [Compute wide and unconstrained numerics without BigDecimal](exact-decimals.md)
+- [Time the expressions that finance analysts write, and fix the worst first](finance-expressions.md)
 
 ## Clients
 
@@ -82,18 +96,23 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Cut the CPU time that month-end spends outside operators](control-path-cost.md)
 - [Find the fixed cost of a task](task-cost.md)
 - [Choose JVM options for a cluster that warms up once](jvm-options.md)
+- [Compile the engine before the first close](warm-up.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)
 - [Run 400 and 1,000 workers](large-clusters.md)
+- [Send fewer, larger messages, and choose replicas by backlog](wide-exchanges.md)
 
 ## Measurements and reviews
 
 - [The baseline](baseline.md)
 - [Measurements of release 0.2.0](benchmarks-0.2.0.md)
+- [Measurements of release 0.3.0](benchmarks-0.3.0.md)
 - [Check the engine on a close that was not tuned](held-out-close.md)
 - [Check the promises on real processes](fault-harness.md)
 - [Audit of the promises](promise-audit.md)
+- [Compare the storage layout and the operators with PostgreSQL](large-table-comparison.md)
 - [Review of the control plane](review-control.md)
 - [Review of the planner and the expression module](review-sql.md)
 - [Review of the engine, the physical planner and the kernels](review-engine.md)
 - [Review of storage, loading and the query runtime](review-runtime.md)
+- [Review storage for lost rows, and run thirty minutes of updates](storage-review.md)
 - [Review of the client interfaces](review-clients.md)

@@ -115,7 +115,7 @@ caused that is unknown. The 44% of 0.1.0 was measured with 64 clients; the last 
 
 ## Release 0.3.0
 
-The full close ran on 400 workers at scale 4, seed 4712. [Benchmarks](../docs/benchmarks.md#large-clusters) has the final runs.
+The full close ran on 400 workers at scale 4, seed 4712. [Benchmarks](benchmarks-0.3.0.md#large-clusters) has the final runs.
 
 - **At 90ccdbc a warm close took 44 to 49 s, with a quarter of the CPU in use.** The largest shards had 12 to 15 times the mean work, because account sizes
   follow a Zipf distribution and a shard runs on one one-core worker. That probably also explains why 1,000 workers are only 1.4 times as fast as 400.
@@ -180,5 +180,6 @@ A partial partition followed, under the recorded clients and the writers only.
 **The 61 failures are a regression.** After the power loss, all shuffles started again at once, and the network dropped 1.9 million packets in 14 s. Healthy workers
 were marked dead or unreachable, which repeated more shuffles, until tickets had used their 8 attempts. The probable cause is that shuffles now have larger windows and more direct
 streams, together with faster verdicts. The [limit that was built for such bursts](wide-exchanges.md#wrong-guesses) had been removed, and there was no machine time to try it again.
+Some of those attempts were grants under which nothing had run, because the plan was out of date. Since ad6ba9b they do not count. That leaves the congestion, and was not tested on 400 workers.
 
 The five managers also needed 45 s to form their first quorum, on two shared cores each and with 900 nodes connecting. The cause was not examined.
