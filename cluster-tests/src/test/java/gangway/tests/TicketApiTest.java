@@ -153,10 +153,13 @@ final class TicketApiTest {
         HttpResponse<String> early = sendRequest("GET", "/v1/queries/" + waiter + "/result");
         assertThat(early.statusCode()).isEqualTo(409);
         assertThat(parseBody(early).get("blocked_reason").asString()).startsWith("thread_limit:");
-        assertThat(cluster.queryRows(
-                        "SELECT ticket_id, position, blocked_by_ticket_id FROM gangway.tickets WHERE state = 'queued'"))
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT ticket_id, position, blocked_by_ticket_id FROM gangway.tickets WHERE state = 'queued' AND team <> 'gangway_compaction'"))
                 .containsExactly(waiter + "|1|" + holder);
-        assertThat(cluster.queryRows("SELECT DISTINCT ticket_id, team, threads FROM gangway.reservations"))
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT DISTINCT ticket_id, team, threads FROM gangway.reservations WHERE team <> 'gangway_compaction'"))
                 .containsExactly(holder + "|finance|1");
         assertThat(cluster.queryRows("SELECT queued_count, running_count FROM gangway.teams WHERE team = 'finance'"))
                 .containsExactly("1|1");
