@@ -63,3 +63,73 @@ wrong answer, a lost or partial write, a lost ticket or an exceeded limit.
 
 The change to the P5 check in b36d8ce had a second reader. It keeps the limits, applies only to the sleeping queries, and
 its four planted violations are caught.
+
+## Release 0.4.0
+
+Another model that had written none of the product repeated the audit, on virtual machines with 6 or 8 cores. No run showed a
+wrong answer, a lost or partial write, a lost ticket or an exceeded limit. [Benchmarks](../docs/benchmarks.md#faults) has the times.
+
+RESULTS_TABLE
+
+### A file was deleted under its reader
+
+Simulator seed 911427930 broke P6's rule on deletion, after 427,930 seeds had passed. The code was the same in 0.3.0, whose
+million seeds had missed it.
+
+1. A shard moves off a worker. An old reader pins its file, so the worker only records that it is unreferenced since index 218.
+2. The shard moves back. The worker still has the file, and reports the copy as complete. No manifest lists the table.
+3. Grant 576 reads the file, and a compaction replaces it.
+4. The next manifest omits the file again. The worker still counts from 218, so grant 576 does not pin it, and it is deleted.
+
+Only a replaced file can be affected, so the cost is a retry or an error. Since 2aebf2ee, a file that a manifest names as a
+copy loses its record. A new case in `StorageProtocolTest` fails without that.
+
+### The soak exceeded 60 s
+
+A soak on 3 cores, with seed 1799439450940, answered 33 requests after 60.3 to 64.6 s. The ten that the report lists were `team_00`'s, and no
+other team's exceeded 53 s. That team has 52 of the 200 analysts in one FIFO queue. It held 0.78 of the 41 reserved threads, about
+its share, which gave 1.2 queries per second and a median of 40 s. So nothing starved it: the cluster was slow.
+
+| Run of that seed, once each | Machine | The team's grants per second | Its median (s) | Its maximum (s) |
+|---|---|---|---|---|
+| The failure, 30 minutes | A | 1.2 | 40 | 65 |
+| Carriers at nice 0, 3 minutes | A | 1.1 | 38 | 60 |
+| Workers with C2, 3 minutes | A | 1.9 | 20 | 52 |
+| Unchanged, 3 minutes | B | 1.0 | 50 | 65 |
+| **`-XX:MaxVectorSize=16`**, 3 minutes | B | 3.0 | 14 | 36 |
+| Unchanged, 4 minutes | C | 0.75 | 73 | 96 |
+| 0.3.0, 4 minutes | C | 1.0 | 48 | 80 |
+
+The harness disabled C2 but kept the vector loops, which the launcher never does. They took a third of a worker's samples in
+the first minute. acc8c9c2 gives the harness the launcher's pair of options, and changes no limit or client. Its runs no longer
+execute the vector loops, so some campaigns enabled them again. The guess that the carriers' new nice value was the cause was wrong.
+
+Two weaknesses of the soak remain. Its 60 s include the team's own queue, so a slow machine fails it. It also samples the Raft log,
+which rises to 16 MiB between snapshots, only 15 times: another run reported growth because its early samples missed the peaks.
+
+### What changed under the promises
+
+| Change | Argument | A check that can fail | Gap |
+|---|---|---|---|
+| The tasks of a minimal vector take turns on one permit | P1 counts permits. A driver releases its permit for every wait on another, so P2 holds. | `MinimalVectorTest` hangs if it keeps the permit. | The simulator has no permits, and 1.7% of a campaign's starts shared one. PIPELINED |
+| Managers write their log outside the lock | A reply waits for the earlier writes, and the leader's own entry counts only once it is durable. | Without either rule, `RaftSimulationTest` and `RaftReplicaTest` fail. | Sending only votes early fails neither, probably because a restarted member never votes in its current term. Only `record` cuts power. |
+| Workers warm up outside any grant | The temporary workers have their own ledgers and files, so P1 and P6 are untouched. | `WarmUpClusterTest` | The harness's heaps are too small for it, so it had never run under faults. With 3 GiB, 28 warm-ups began in 81 faults, and 13 ended with a lost connection or a disk error, which only logs a warning. |
+| A new CPU scheduler | P5's proof uses only `max_run_time`. P4 needs a stopped query's drivers to run, so they become short. | `ReclaimCheck` | A step without a checkpoint keeps its threads. The documents now say so. |
+| Short tickets go first, and a blocked head gets its minimal vector | A turn precedes that order, and a smaller vector only fits sooner. | `DesignComparisonTest`; all 26 planted bugs are caught | With `backfill`, full-width queries now wait longer: at most 14 s instead of 5.7 s in other teams' flood, and 443 s instead of 267 s with mixed widths. |
+| A writer need not be a replica | `DurabilityRule` counts only assigned replicas. | `WideExchangeTest`, `WriteCheck` | The harness has only four workers. |
+
+The bound for small queries omitted two conditions: no `pg_sleep`, and no need for the space priority.
+
+### Changed tests
+
+| Test | Change since 130a382 | As strict as before? |
+|---|---|---|
+| `NoisyNeighborTest` | An overload lasted 0.5 s instead of 1.5 s. | No. 3aca435f restores it, and all 72 pass. The noisy team may still get 22P02 and 54001 in any overload; only one new overload does. |
+| `LargeTableTest` | PostgreSQL's timeout let one comparison of each round be skipped for any error. | No. 3aca435f accepts only 57014. It compares at least 30 queries a round, where it compared 21. |
+| `TeamFloorTest` | It no longer required a floor grant on two workers. | No. 3aca435f restores that. |
+| The simulator's `TicketChecker` | A connection's request may get a second ticket once its first has failed. | Slightly weaker, in exchange for repeated reads. The old checker and workload pass 30,000 seeds. |
+| `ReleasedLogTest` | It ignores the admission policy's private state. | Yes for tickets, grants and the catalog. A replay under the same policy must now select the logged admissions. |
+| `LimitCheck`, `ReadClients` | A run without any running thread fails, and all internal teams are read. | Stricter. |
+| `ProcessCluster`, `ManagerProcesses` | They use the launcher's JVM options. | Yes. |
+| The `execution` package | New cases only. | Yes. |
+| `LargeCatalogBenchmark` | Its coordinators share chunks, and failover excludes the old process's exit. | It is a benchmark, and its figures are not comparable with 0.3.0's. |
