@@ -69,11 +69,22 @@ its four planted violations are caught.
 Another model that had written none of the product repeated the audit, on virtual machines with 6 or 8 cores. No run showed a
 wrong answer, a lost or partial write, a lost ticket or an exceeded limit. [Benchmarks](../docs/benchmarks.md#faults) has the times.
 
-RESULTS_TABLE
+| Run | Commit | Result |
+|---|---|---|
+| `soak` | Before acc8c9c2 | **33 requests over 60 s** |
+| `soak`, with that seed and a new one | acc8c9c2 | Passed |
+| `reclaim`, `reclaim --silent`, `peak` | acc8c9c2 | Passed |
+| `random`, 544 faults | acc8c9c2 | No violation |
+| The simulator, from seed 911000000 | acc8c9c2 | **A violation of P6** |
+| `InterleavedTransactionTest`, 2,000 seeds | acc8c9c2 | Passed |
+| `RandomDefinitionTest`, 2,000 seeds | acc8c9c2 | **One difference**, not fixed. In seed 9110798, a view's `nullif(CAST(b AS numeric(30,4)), b)` is `numeric`, and PostgreSQL keeps the precision. |
+| The simulator, 1,000,000 seeds from the same one | 2aebf2ee | No violation |
+| `random`, 516 faults | 2aebf2ee | No violation |
+| `random`, 189 faults | 97913fdf | No violation |
 
 ### A file was deleted under its reader
 
-Simulator seed 911427930 broke P6's rule on deletion, after 427,930 seeds had passed. The code was the same in 0.3.0, whose
+Simulator seed 911427930 broke P6's rule on deletion, after 427,930 seeds had passed. `FileCollector` was the same in 0.3.0, whose
 million seeds had missed it.
 
 1. A shard moves off a worker. An old reader pins its file, so the worker only records that it is unreferenced since index 218.
@@ -104,14 +115,16 @@ The harness disabled C2 but kept the vector loops, which the launcher never does
 the first minute. acc8c9c2 gives the harness the launcher's pair of options, and changes no limit or client. Its runs no longer
 execute the vector loops, so some campaigns enabled them again. The guess that the carriers' new nice value was the cause was wrong.
 
-Two weaknesses of the soak remain. Its 60 s include the team's own queue, so a slow machine fails it. It also samples the Raft log,
+Three weaknesses of the soak remain. Its 60 s include the team's own queue, so a slow machine fails it. It also samples the Raft log,
 which rises to 16 MiB between snapshots, only 15 times: another run reported growth because its early samples missed the peaks.
+And its tolerance of 25% accepts slow, steady growth. A coordinator's heap still rises by 0.4 MiB a minute at the end. The largest part is
+the queue history, which keeps an hour, and the plan cache also grows. No run has been long enough to show the heap level off.
 
 ### What changed under the promises
 
 | Change | Argument | A check that can fail | Gap |
 |---|---|---|---|
-| The tasks of a minimal vector take turns on one permit | P1 counts permits. A driver releases its permit for every wait on another, so P2 holds. | `MinimalVectorTest` hangs if it keeps the permit. | The simulator has no permits, and 1.7% of a campaign's starts shared one. PIPELINED |
+| The tasks of a minimal vector take turns on one permit | P1 counts permits. A driver releases its permit for every wait on another, so P2 holds. | `MinimalVectorTest` hangs if it keeps the permit. | The simulator has no permits, and 1.7% of a campaign's starts shared one. A build that buffers no exchange raised that to 19%, and passed 51 faults. |
 | Managers write their log outside the lock | A reply waits for the earlier writes, and the leader's own entry counts only once it is durable. | Without either rule, `RaftSimulationTest` and `RaftReplicaTest` fail. | Sending only votes early fails neither, probably because a restarted member never votes in its current term. Only `record` cuts power. |
 | Workers warm up outside any grant | The temporary workers have their own ledgers and files, so P1 and P6 are untouched. | `WarmUpClusterTest` | The harness's heaps are too small for it, so it had never run under faults. With 3 GiB, 28 warm-ups began in 81 faults, and 13 ended with a lost connection or a disk error, which only logs a warning. |
 | A new CPU scheduler | P5's proof uses only `max_run_time`. P4 needs a stopped query's drivers to run, so they become short. | `ReclaimCheck` | A step without a checkpoint keeps its threads. The documents now say so. |
