@@ -24,8 +24,8 @@ Scale 1, seed 7, 3,000 clients, on one 8-core virtual machine. The rows are in t
 The gain carries over: this close became about as much faster as the full close. The two builds differ by less than the machine drifts.
 
 Release 0.4.0 was tuned on the full close and on two throw-away warehouses, a [retail one](join-cliffs.md) and one for subscription billing with UUID keys. The telecom close was not run during
-that work. Afterwards, with seed 70421 and 1,000 clients on 8 cores, acc8c9c took 20.8 / 21.9 / 20.1 s, alternating with DuckDB's 114 / 118 / 117 s. 0.3.0 then took 33.4 / 29.7 / 30.4 s on
-that machine. So the engine became 1.5 times as fast on this close too. The ratios to DuckDB, 5.6 and 3.9, are not comparable with the 2.8 above, which had three times the clients and another replay client.
+that work. Afterwards, with seed 70421 and 1,000 clients on 8 cores, 3aca435 took 20.8 / 21.9 / 20.1 s, alternating with DuckDB's 114 / 118 / 117 s. 0.3.0 then took 33.4 / 29.7 / 30.4 s on
+that machine. So the engine became 1.5 times as fast on this close too. The ratios to DuckDB, 5.7 and 3.9, are not comparable with the 2.8 above, which had three times the clients and another replay client.
 
 ## Distance of 0.3.0 to the goal
 

@@ -66,10 +66,12 @@ These are all complete runs on a quiet machine. In none did a node exit, or the 
 | a06ede75 | 10 | 88 of 90 | 1.2 s, a pause of the test's own JVM, whose heap was then touched in full. 1.6 s beside `DISTINCT` of 450,000 long strings, when two workers collected for 76 to 97% of the time despite the throttle. |
 | acc8c9c2 | 10 | 89 of 90 | 7.4 s beside strings of 6 MB, without a collection pause. The others took at most 0.65 s. |
 | acc8c9c2 | 1 | 71 of 72 | `DISTINCT` of 200 KB strings exhausted the heap in one of the noisy team's queries. The longest query took 0.76 s. |
+| 97913fdf | 1 | 72 of 72 | None; the longest query took 0.52 s. The exhausted heap did not recur, and was not fixed. |
+| 97913fdf | 10 | 89 of 90 | 2.7 s beside computation on all cores, without a long pause; the cause is unknown. The others took at most 0.68 s. |
 
 The 7.4 s probably come from the spare carrier, which serves only light teams. Since f33a4861, a team stops being light once it is ahead of
-the last regular turn, and no such turn starts while the noisy team's calls last. This is from reading the code. Giving the
-carrier to any team while another holds all cores has not been tried.
+the last regular turn, and no such turn starts while the noisy team's calls last. 97913fdf lifts that bound after 100 ms without a regular turn.
+Alternating on one machine, that case stalled for 5.2, 0.40 and 0.49 s before the change, and 0.54, 0.54 and 0.37 s after it.
 
 ## Wrong guesses
 
