@@ -52,4 +52,4 @@ An update was expected to become slow after its shard was rewritten as one segme
 
 Two more runs at 3aca435f showed no trend in their first 29 minutes. With the same million rows, the thirds made 273, 304 and 305 updates per second, scans took 6 to 14 ms, and the
 workers' disks held 156 to 298 MiB. With 100,000 rows, which are reclaimed ten times as often, they made 357, 364 and 365, with 4 to 11 ms and 35 to 158 MiB. Disk use fell by 110 MiB in both after 15 minutes;
-with a million rows it then rose again until the end.
+with a million rows it then rose again, and stayed between 278 and 308 MiB from minute 22 to the end at minute 36.
