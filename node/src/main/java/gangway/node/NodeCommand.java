@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import ch.qos.logback.classic.LoggerContext;
+import gangway.columnar.DiskFiles;
 import gangway.node.credentials.Credentials;
 import gangway.node.logging.LogConfigurator;
 import gangway.node.options.OptionDefaults;
@@ -17,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
@@ -168,7 +168,7 @@ public abstract class NodeCommand implements Callable<Integer> {
 
     private Closeable openDataDirectory() {
         try {
-            Files.createDirectories(
+            DiskFiles.createDirectories(
                     dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             return lockDataDirectory(dataDirectory);
         } catch (IOException exception) {

@@ -1,6 +1,8 @@
 package gangway.storage;
 
+import gangway.columnar.DiskFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -32,7 +34,7 @@ final class LogFile {
 
     static LogFile createFile(Path directory) throws IOException {
         Path path = Files.createFile(directory.resolve(UUID.randomUUID() + LogFormat.SUFFIX));
-        SegmentStore.syncDirectory(directory);
+        DiskFiles.syncPath(directory);
         return new LogFile(path, 0);
     }
 
@@ -84,11 +86,12 @@ final class LogFile {
         if (!unrecordedDeletions.isEmpty()) {
             ByteBuffer keys = ByteBuffer.allocate(unrecordedDeletions.size() * Long.BYTES);
             unrecordedDeletions.forEach(header -> keys.putLong(header.getKey()));
-            Files.write(
-                    LogFormat.getDeletionsPath(path),
-                    keys.array(),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND);
+            try (RandomAccessFile file =
+                    new RandomAccessFile(LogFormat.getDeletionsPath(path).toFile(), "rw")) {
+                // A write to a full disk may have left part of a key.
+                file.seek(file.length() / Long.BYTES * Long.BYTES);
+                file.write(keys.array());
+            }
             unrecordedDeletions.clear();
         }
     }

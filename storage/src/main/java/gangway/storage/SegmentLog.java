@@ -3,8 +3,8 @@ package gangway.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import gangway.columnar.DiskFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,9 +92,7 @@ final class SegmentLog {
         this.mappingPermits = mappingPermits;
         for (Path path : LogFormat.listLogFiles(directory)) {
             // A killed process may have left records in the page cache, which this one would report as durable.
-            try (FileChannel channel = FileChannel.open(path)) {
-                channel.force(/* metaData= */ false);
-            }
+            DiskFiles.syncPath(path);
             byte[] bytes = Files.readAllBytes(path);
             LogFile file = new LogFile(path, bytes.length);
             files.add(file);

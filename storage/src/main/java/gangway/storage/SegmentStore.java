@@ -1,9 +1,9 @@
 package gangway.storage;
 
 import com.google.common.io.MoreFiles;
+import gangway.columnar.DiskFiles;
 import gangway.columnar.RowIdSet;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -53,10 +53,9 @@ public final class SegmentStore implements AutoCloseable {
     SegmentStore(Path directory, Semaphore mappingPermits, int maxLoggedBytes) throws IOException {
         this.maxLoggedBytes = maxLoggedBytes;
         this.mappingPermits = mappingPermits;
-        this.directory = Files.createDirectories(directory);
-        syncDirectory(directory.resolve(".."));
+        this.directory = DiskFiles.createDirectories(directory);
         // A killed process may have renamed a file without a sync, and this one would report it as durable.
-        syncDirectory(directory);
+        DiskFiles.syncPath(directory);
         for (Path file : MoreFiles.listFiles(directory)) {
             String name = file.getFileName().toString();
             Matcher matcher = SEGMENT_FILE_NAME.matcher(name);
@@ -167,16 +166,17 @@ public final class SegmentStore implements AutoCloseable {
 
     /** Moves the segment to the directory {@code quarantine} beside the store's, and returns its new path. */
     public synchronized Path quarantineSegment(SegmentId id) throws IOException {
-        Path target = Files.createDirectories(directory.resolveSibling("quarantine"))
-                .resolve(getPath(id).getFileName());
+        Path quarantineDirectory = Files.createDirectories(directory.resolveSibling("quarantine"));
+        DiskFiles.syncPath(directory.resolve(".."));
+        Path target = quarantineDirectory.resolve(getPath(id).getFileName());
         byte[] loggedBytes = log.readFromDisk(id);
         if (loggedBytes != null) {
             Files.write(
                     target, loggedBytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            syncDirectory(target.resolveSibling(""));
         } else {
             Files.move(getPath(id), target, StandardCopyOption.ATOMIC_MOVE);
         }
+        DiskFiles.syncPath(quarantineDirectory);
         deleteSegment(id);
         return target;
     }
@@ -207,7 +207,7 @@ public final class SegmentStore implements AutoCloseable {
             Files.move(temporaryFile, getPath(id), StandardCopyOption.ATOMIC_MOVE);
             closeSegment(id);
         }
-        syncDirectory(directory);
+        DiskFiles.syncPath(directory);
         storedIds.add(id);
     }
 
@@ -238,12 +238,5 @@ public final class SegmentStore implements AutoCloseable {
 
     private Path getPath(SegmentId id) {
         return directory.resolve(id.tableId() + "_" + id.shard() + "_" + id.writeId() + ".segment");
-    }
-
-    /** Makes the creation and renaming of files in {@code directory} durable. */
-    public static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
     }
 }

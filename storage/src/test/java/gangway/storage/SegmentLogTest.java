@@ -48,6 +48,19 @@ final class SegmentLogTest {
     }
 
     @Test
+    void recordsDeletionsAfterAPartiallyWrittenKey() throws IOException {
+        List<SmallSegment> segments = List.of(createSegment(1, 20), createSegment(2, 20));
+        log.appendSegments(segments);
+        Path file = Iterables.getOnlyElement(LogFormat.listLogFiles(directory));
+        Files.write(LogFormat.getDeletionsPath(file), new byte[3]);
+
+        log.deleteSegment(segments.getFirst().id());
+        log.reclaimSpace();
+
+        assertContentsAfterRestart(List.of(segments.getLast()));
+    }
+
+    @Test
     void losesOnlyTheRecordThatHasADamagedByteOrIsCutOff() throws IOException {
         int length = 20;
         int recordBytes = LogFormat.HEADER_BYTES + length;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import gangway.columnar.DiskFiles;
 import gangway.node.options.StartupException;
-import gangway.storage.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ final class MembershipFile {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-            SegmentStore.syncDirectory(path.resolveSibling("."));
+            DiskFiles.syncPath(path.resolveSibling("."));
         }
         invalidCopies.clear();
     }

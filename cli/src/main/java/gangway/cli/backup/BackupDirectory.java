@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.io.MoreFiles;
+import gangway.columnar.DiskFiles;
 import gangway.storage.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,7 @@ final class BackupDirectory {
 
     /** Creates the directory with access for its owner only, since it will hold all data and password verifiers. */
     void createEmpty() throws IOException {
-        if (!MoreFiles.listFiles(Files.createDirectories(path)).isEmpty()) {
+        if (!MoreFiles.listFiles(DiskFiles.createDirectories(path)).isEmpty()) {
             throw new IOException("--directory %s is not empty".formatted(path));
         }
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
@@ -30,7 +31,7 @@ final class BackupDirectory {
 
     void writeManifest(byte[] bytes) throws IOException {
         Files.write(getManifestFile(), bytes, CREATE_NEW, SYNC);
-        SegmentStore.syncDirectory(path);
+        DiskFiles.syncPath(path);
     }
 
     byte[] readManifest() throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import gangway.columnar.DiskFiles;
 import gangway.control.protocol.LogEntry;
 import gangway.node.options.StartupException;
 import java.io.Closeable;
@@ -71,10 +72,8 @@ final class BlockFile implements Closeable {
 
     /** Atomically and durably replaces {@code file} with this one. */
     void replaceFile(Path file) throws IOException {
-        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
-            directory.force(true);
-        }
+        Files.move(temporaryFile, file, ATOMIC_MOVE);
+        DiskFiles.syncPath(file.resolveSibling("."));
     }
 
     long getLength() {

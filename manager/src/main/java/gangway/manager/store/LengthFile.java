@@ -1,8 +1,8 @@
 package gangway.manager.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import gangway.columnar.DiskFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +12,7 @@ import java.nio.file.Path;
 
 /**
  * A lower bound on the synchronized bytes of a log, which distinguishes a damaged or truncated tail from a torn write.
- * It is written after each fsync of the log. It needs no fsync itself, because an older value is a lower bound too.
+ * It is written after each fsync of the log.
  *
  * <pre>
  * int64 log id | int64 length | int64 complement of the length
@@ -23,10 +23,17 @@ final class LengthFile implements Closeable {
 
     private final FileChannel channel;
     private final long logId;
+    private final boolean isSynchronous;
 
-    LengthFile(Path file, long logId) throws IOException {
-        channel = FileChannel.open(file, CREATE, WRITE);
+    /** With {@code isSynchronous}, each length is durable. Otherwise a power failure can leave an older one. */
+    LengthFile(Path file, long logId, boolean isSynchronous) throws IOException {
+        if (Files.notExists(file)) {
+            Files.createFile(file);
+            DiskFiles.syncPath(file.resolveSibling("."));
+        }
+        channel = FileChannel.open(file, WRITE);
         this.logId = logId;
+        this.isSynchronous = isSynchronous;
     }
 
     /** Returns the bound, which is 0 if {@code file} is missing, invalid or describes another log than {@code logId}. */
@@ -48,6 +55,9 @@ final class LengthFile implements Closeable {
                         .putLong(~length)
                         .flip(),
                 0);
+        if (isSynchronous) {
+            channel.force(false);
+        }
     }
 
     @Override

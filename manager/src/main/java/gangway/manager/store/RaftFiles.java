@@ -1,8 +1,8 @@
 package gangway.manager.store;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.DiskFiles;
 import gangway.manager.raft.DiskStatus;
 import gangway.manager.raft.HardState;
 import gangway.manager.raft.LogPosition;
@@ -17,6 +17,7 @@ import gangway.manager.store.LogFileRecord.StateChange;
 import gangway.rpc.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,9 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private final List<String> members;
     private final List<LogFileRecord> unflushedRecords = new ArrayList<>();
     private final AtomicReference<@Nullable NextLog> preparedLog = new AtomicReference<>();
+    /** Keeps {@link #prepareLog} from overwriting the file that {@link #replaceLog} has yet to rename. */
+    private final Object nextLogLock = new Object();
+
     private LogPosition snapshotPosition = LogPosition.START;
     private @Nullable BlockFile openLog;
     private @Nullable LengthFile openLength;
@@ -103,11 +107,29 @@ public final class RaftFiles implements RaftStorage, Closeable {
         return new Contents(header.members(), StoredState.combineFiles(hardState, snapshot, header.base(), entries));
     }
 
-    /** Copies both files before they are replaced, because they may hold the only copy of some entries. */
+    /** Keeps both files before they are replaced, because they may hold the only copy of some entries. */
     private void copyDamagedFiles() throws IOException {
         for (Path file : List.of(logFile, snapshotFile)) {
             if (Files.exists(file)) {
-                Files.copy(file, file.resolveSibling(file.getFileName() + ".damaged"), REPLACE_EXISTING);
+                DiskFiles.syncPath(linkDamagedFile(file));
+            }
+        }
+        DiskFiles.syncPath(logFile.resolveSibling("."));
+    }
+
+    /** Returns a second name for {@code file}, and leaves earlier copies alone. A link needs no space and reads nothing. */
+    private static Path linkDamagedFile(Path file) throws IOException {
+        for (int number = 1; ; number++) {
+            Path copy = file.resolveSibling(file.getFileName() + (number == 1 ? "" : "." + number) + ".damaged");
+            if (Files.notExists(copy)) {
+                try {
+                    return Files.createLink(copy, file);
+                } catch (FileSystemException _) {
+                    // Some file systems have no hard links.
+                    return Files.copy(file, copy);
+                }
+            } else if (Files.isSameFile(copy, file)) {
+                return copy;
             }
         }
     }
@@ -144,12 +166,20 @@ public final class RaftFiles implements RaftStorage, Closeable {
 
     @Override
     public void prepareLog(LogPosition base, List<RaftEntry> entries) throws IOException {
-        discardLog(preparedLog.getAndSet(null));
-        preparedLog.set(createLog("log.next", base, entries));
+        synchronized (nextLogLock) {
+            discardLog(preparedLog.getAndSet(null));
+            preparedLog.set(createLog("log.next", base, entries));
+        }
     }
 
     @Override
     public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException {
+        synchronized (nextLogLock) {
+            installLog(hardState, base, entries);
+        }
+    }
+
+    private void installLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException {
         NextLog next = preparedLog.getAndSet(null);
         if (next == null || !next.header().base().equals(base)) {
             discardLog(next);
@@ -167,7 +197,8 @@ public final class RaftFiles implements RaftStorage, Closeable {
         } finally {
             closeInBackground(previousLog);
         }
-        openLength = new LengthFile(lengthFile, next.header().logId());
+        // A member of a larger group learns from the others how long its log must be.
+        openLength = new LengthFile(lengthFile, next.header().logId(), /* isSynchronous= */ members.size() == 1);
         openLength.writeLength(openLog.getLength());
         unflushedRecords.clear();
     }

@@ -15,8 +15,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +111,50 @@ final class RaftFilesTest {
         assertThat(readState().hardState()).isEqualTo(HARD_STATE);
         corruptPayload("log", 5);
         assertThat(readState().hardState().diskStatus()).isEqualTo(DiskStatus.DAMAGED);
+    }
+
+    @Test
+    void preparingALogDoesNotOverwriteTheOneThatIsBeingInstalled() throws Exception {
+        List<RaftEntry> entries = List.of(new RaftEntry(1, createPayload(1)), new RaftEntry(2, createPayload(2)));
+        FutureTask<Void> preparation = new FutureTask<>(() -> {
+            files.prepareLog(new LogPosition(2, 2), List.of());
+            return null;
+        });
+        Thread thread = new Thread(preparation);
+        files.prepareLog(LogPosition.START, entries);
+
+        // replaceLog calls toArray after it has taken the prepared file, and before it renames that file.
+        files.replaceLog(HARD_STATE, LogPosition.START, new ArrayList<>(entries) {
+            @Override
+            public Object[] toArray() {
+                if (thread.getState() == Thread.State.NEW) {
+                    thread.start();
+                }
+                while (!EnumSet.of(Thread.State.BLOCKED, Thread.State.TERMINATED)
+                        .contains(thread.getState())) {
+                    Thread.onSpinWait();
+                }
+                return super.toArray();
+            }
+        });
+        preparation.get();
+
+        assertState(DiskStatus.INTACT, 1, 2);
+    }
+
+    @Test
+    void keepsOneCopyOfEachDamagedLog() throws IOException {
+        corruptPayload("log", 2);
+        byte[] firstLog = Files.readAllBytes(directory.resolve("log"));
+        assertState(DiskStatus.DAMAGED, 1);
+        files.replaceLog(HARD_STATE, LogPosition.START, List.of(new RaftEntry(1, createPayload(1))));
+        corruptPayload("log", 1);
+        assertState(DiskStatus.DAMAGED);
+
+        assertThat(Arrays.mismatch(Files.readAllBytes(directory.resolve("log.damaged")), firstLog))
+                .isEqualTo(-1);
+        assertThat(directory.resolve("log.2.damaged")).hasSameBinaryContentAs(directory.resolve("log"));
+        assertThat(directory.resolve("log.3.damaged")).doesNotExist();
     }
 
     @Test
