@@ -122,6 +122,20 @@ class TransactionTest extends ClientTestBase {
         client.assertRows("SELECT id FROM inbox", "3");
     }
 
+    @Test
+    void discardTempIsPartOfTheOpenTransaction() throws SQLException {
+        client.execute("CREATE TABLE kept_rows AS SELECT 1 AS n", "CREATE TEMP TABLE scratch_rows AS SELECT 2 AS n");
+
+        client.execute("BEGIN", "DELETE FROM kept_rows", "DISCARD TEMP", "ROLLBACK");
+        client.assertError("22012", "DELETE FROM kept_rows; DISCARD TEMP; SELECT 1 / 0");
+
+        client.assertRows("SELECT * FROM kept_rows, scratch_rows", "1|2");
+        client.execute("BEGIN", "DISCARD TEMP", "CREATE TEMP TABLE scratch_rows AS SELECT 3 AS n", "COMMIT");
+        client.assertRows("TABLE scratch_rows", "3");
+        client.execute("DISCARD TEMP");
+        client.assertError("42P01", "TABLE scratch_rows");
+    }
+
     private void createInbox() throws SQLException {
         client.execute(
                 "DROP SCHEMA IF EXISTS mail CASCADE",

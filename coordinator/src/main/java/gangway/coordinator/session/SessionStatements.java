@@ -252,13 +252,13 @@ final class SessionStatements {
         session.changeSetting(Setting.ROLE.getSqlName(), null, false);
         session.resetSettings();
         dropTemporaryTables();
+        // The closed portals and statements can't be restored, so a later error in a pipeline must not undo the rest.
+        transactionControl.commit();
     }
 
     private void dropTemporaryTables() {
         Transaction transaction = session.getTransaction();
         DropPlanner.planSchemaDrop(transaction.getCatalog(), session.getTemporarySchema())
                 .forEach(transaction::addChange);
-        // The closed portals and statements can't be restored, so a later error in a pipeline must not undo the rest.
-        transactionControl.commit();
     }
 }
