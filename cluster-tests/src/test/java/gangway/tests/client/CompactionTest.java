@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CompactionTest extends ClientTestBase {
@@ -80,8 +81,34 @@ class CompactionTest extends ClientTestBase {
                 "DELETE FROM people WHERE id = 7",
                 "ALTER TABLE people DROP note",
                 "VACUUM people");
-        Path directory = cluster.getDirectory().resolve("backup");
 
+        assertBackupLacksErasedValues("backup");
+    }
+
+    @Test
+    void removesDeletedRowsAlthoughAnEarlierMergeRunsDuringTheVacuum() throws Exception {
+        client.execute(
+                "CREATE TABLE customers WITH (shards = 1) AS SELECT n AS id, CASE n WHEN 7 THEN 'erased-name' ELSE 'kept-name' END AS name FROM generate_series(1, 20000) n",
+                "VACUUM FULL customers",
+                "ALTER TEAM gangway_compaction PAUSE",
+                "DELETE FROM customers WHERE id = 7");
+        for (int index = 0; index < 8; index++) {
+            client.execute("INSERT INTO customers VALUES (0, 'new')");
+        }
+        client.waitForRows(
+                "SELECT count(*) FROM gangway.tickets WHERE sql = '-- compaction of public.customers' AND state = 'queued'",
+                "1");
+        CompletableFuture<String> vacuum = otherClient.startStatement("VACUUM customers");
+        client.waitForRows("SELECT count(*) FROM pg_stat_activity WHERE query = 'VACUUM customers'", "1");
+
+        client.execute("ALTER TEAM gangway_compaction RESUME");
+
+        assertThat(vacuum.get()).isEqualTo("00000");
+        assertBackupLacksErasedValues("backup-after-merge");
+    }
+
+    private static void assertBackupLacksErasedValues(String directoryName) {
+        Path directory = cluster.getDirectory().resolve(directoryName);
         GangwayCommand.runGangway(
                         "backup",
                         "--url",

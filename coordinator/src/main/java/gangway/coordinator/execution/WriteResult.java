@@ -74,7 +74,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
 
         List<Integer> keyColumnIds = specification.findMergeKeyColumnIds();
         WriteFootprint footprint = new WriteFootprint(
-                readVersion,
+                compaction == null ? readVersion : compaction.catalogVersion(),
                 deletedIdsByShard,
                 compaction == null && insertedRowCount > 0,
                 keyColumnIds,
