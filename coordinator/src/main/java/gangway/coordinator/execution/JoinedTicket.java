@@ -3,6 +3,7 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -17,6 +18,7 @@ import gangway.coordinator.result.TicketResult;
 import gangway.sql.analysis.OutputColumn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Obtains the answer of a ticket that another connection or coordinator runs. */
 final class JoinedTicket {
@@ -42,8 +44,7 @@ final class JoinedTicket {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId));
         }
-        if (!Lists.transform(result.getColumns(), OutputColumn::type)
-                .equals(Lists.transform(specification.columns(), OutputColumn::type))) {
+        if (!listNamesAndTypes(result.getColumns()).equals(listNamesAndTypes(specification.columns()))) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
@@ -57,6 +58,10 @@ final class JoinedTicket {
             spool.close();
             throw exception;
         }
+    }
+
+    private static List<Map.Entry<String, DataType>> listNamesAndTypes(List<OutputColumn> columns) {
+        return Lists.transform(columns, column -> Map.entry(column.name(), column.type()));
     }
 
     private static Ticket awaitFinishedTicket(ControlPlane controlPlane, long ticketId) {

@@ -89,7 +89,7 @@ final class ExtendedQueryHandler {
         ValueFormats resultFormats = readFormats(message);
         message.requireEnd();
 
-        session.bindPortal(portalName, statement, parameters, resultFormats);
+        session.bindPortal(portalName, statementName, parameters, resultFormats);
         writer.writeSignal(Signal.BIND_COMPLETE);
     }
 
@@ -124,6 +124,7 @@ final class ExtendedQueryHandler {
         switch (kind) {
             case 'S' -> {
                 PreparedStatement statement = session.getPreparedStatements().getStatement(name);
+                session.getPreparedStatements().markDescribed(name);
                 writer.writeParameterDescription(statement.parameterTypes());
                 describeColumns(statement.columns(), ValueFormats.TEXT);
             }

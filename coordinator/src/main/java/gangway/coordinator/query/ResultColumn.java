@@ -3,6 +3,7 @@ package gangway.coordinator.query;
 import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.coordinator.pgcatalog.Oids;
+import gangway.coordinator.pgcatalog.PostgresTypes;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.OutputColumn;
@@ -12,6 +13,13 @@ import java.util.List;
 public record ResultColumn(String name, DataType type, int tableOid, int columnNumber) {
     public static ResultColumn ofText(String name) {
         return new ResultColumn(name, DataType.TEXT, 0, 0);
+    }
+
+    /** Returns whether a client that was told {@code other} reads this column correctly. As in PostgreSQL, its origin may differ. */
+    public boolean hasSameDescription(ResultColumn other) {
+        return name.equals(other.name)
+                && type.getOid() == other.type.getOid()
+                && PostgresTypes.getModifier(type) == PostgresTypes.getModifier(other.type);
     }
 
     static ResultColumn fromOutput(OutputColumn column, List<Relation> readRelations) {

@@ -1,6 +1,6 @@
 package gangway.coordinator.session;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Values;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Portal {
     private final PreparedStatement statement;
     private final List<@Nullable Object> parameters;
-    private final @Nullable List<ResultColumn> columns;
     private final ValueFormats formats;
+    private @Nullable List<ResultColumn> columns;
     private @Nullable StatementResult result;
 
     Portal(
@@ -55,6 +55,14 @@ public final class Portal {
         return formats;
     }
 
+    /** Starts a query whose client has not been told any columns, and returns those of its result. */
+    List<ResultColumn> startUndescribedQuery(StatementDispatcher dispatcher) {
+        result = dispatcher.executeStatement(statement, parameters);
+        columns = ((StatementResult.Rows) result).columns();
+        formats.requireValueCount(columns.size());
+        return columns;
+    }
+
     /** Starts the statement on the first call. Later calls continue with the rows that remain. */
     StatementResult resumeExecution(StatementDispatcher dispatcher) {
         if (result == null) {
@@ -62,8 +70,7 @@ public final class Portal {
         } else if (!(result instanceof StatementResult.Rows)) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }
-        if (result instanceof StatementResult.Rows rows
-                && (columns == null || !getTypeOids(columns).equals(getTypeOids(rows.columns())))) {
+        if (result instanceof StatementResult.Rows rows && !describesColumns(rows.columns())) {
             throw new SqlException(PreparedStatement.RESULT_TYPE_CHANGED);
         }
         return result;
@@ -75,7 +82,10 @@ public final class Portal {
         }
     }
 
-    private static List<Integer> getTypeOids(List<ResultColumn> resultColumns) {
-        return Lists.transform(resultColumns, column -> column.type().getOid());
+    private boolean describesColumns(List<ResultColumn> resultColumns) {
+        return columns != null
+                && columns.size() == resultColumns.size()
+                && Streams.zip(columns.stream(), resultColumns.stream(), ResultColumn::hasSameDescription)
+                        .allMatch(isSame -> isSame);
     }
 }

@@ -32,6 +32,10 @@ public record PreparedStatement(
 
     static final PreparedStatement EMPTY = new PreparedStatement("", null, null, List.of(), null);
 
+    PreparedStatement withColumns(@Nullable List<ResultColumn> newColumns) {
+        return new PreparedStatement(sql, syntax, query, parameterTypes, newColumns);
+    }
+
     AnalyzedQuery requireQuery() {
         return requireNonNull(query, "query");
     }

@@ -3,8 +3,10 @@ package gangway.coordinator.session;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.state.SessionMemory;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +23,17 @@ public final class PreparedStatements {
     /** Above this size, the analysis of the unnamed statement is not kept between transactions. */
     private static final int MAX_IDLE_ANALYSIS_SQL_LENGTH = 64 << 10;
 
-    /** {@code statement} is null while only its text is kept, in {@code preparer}. */
+    /** {@code statement} is null while only its {@code columns} and its text, in {@code preparer}, are kept. */
     private record Entry(
             @Nullable PreparedStatement statement,
+            @Nullable List<ResultColumn> columns,
             SessionMemory.Allocation allocation,
             Function<SessionMemory.Allocation, PreparedStatement> preparer) {}
 
     private final Map<String, Entry> statementsByName = new HashMap<>();
+
+    /** Whether the unnamed statement has been neither described nor bound, so that its columns may still change. */
+    private boolean isUnnamedUndescribed;
 
     /** Adds the statement that {@code preparer} returns. It may use the statement's allocation while it parses. */
     void addStatement(
@@ -47,7 +53,8 @@ public final class PreparedStatements {
             if (!name.isEmpty() || statement.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
                 allocation.resize(estimateRetainedBytes(statement) + memory.getStatementBytes());
             }
-            statementsByName.put(name, new Entry(statement, allocation, preparer));
+            statementsByName.put(name, new Entry(statement, statement.columns(), allocation, preparer));
+            isUnnamedUndescribed |= name.isEmpty();
         } catch (RuntimeException | Error failure) {
             allocation.close();
             throw failure;
@@ -73,10 +80,23 @@ public final class PreparedStatements {
         }
         PreparedStatement statement = entry.statement();
         if (statement == null) {
-            statement = entry.preparer().apply(entry.allocation());
-            statementsByName.put(name, new Entry(statement, entry.allocation(), entry.preparer()));
+            statement = entry.preparer().apply(entry.allocation()).withColumns(entry.columns());
+            statementsByName.put(name, new Entry(statement, entry.columns(), entry.allocation(), entry.preparer()));
         }
         return statement;
+    }
+
+    /** Fixes the columns of the statement {@code name}. Returns whether it is the unnamed one, and they were not yet fixed. */
+    public boolean markDescribed(String name) {
+        boolean isFirstDescription = name.isEmpty() && isUnnamedUndescribed;
+        isUnnamedUndescribed &= !name.isEmpty();
+        return isFirstDescription;
+    }
+
+    void replaceColumns(String name, List<ResultColumn> columns) {
+        PreparedStatement statement = getStatement(name).withColumns(columns);
+        statementsByName.computeIfPresent(
+                name, (_, entry) -> new Entry(statement, columns, entry.allocation(), entry.preparer()));
     }
 
     /** Frees the analysis of a large unnamed statement, which drivers never close and rarely use again. */
@@ -86,7 +106,7 @@ public final class PreparedStatements {
                 && entry.statement() != null
                 && entry.statement().sql().length() > MAX_IDLE_ANALYSIS_SQL_LENGTH) {
             entry.allocation().resize(2L * entry.statement().sql().length());
-            statementsByName.put("", new Entry(null, entry.allocation(), entry.preparer()));
+            statementsByName.put("", new Entry(null, entry.columns(), entry.allocation(), entry.preparer()));
         }
     }
 

@@ -150,13 +150,18 @@ public final class Session implements AutoCloseable {
     }
 
     public void bindPortal(
-            String name, PreparedStatement statement, List<@Nullable Object> parameters, ValueFormats resultFormats) {
+            String name, String statementName, List<@Nullable Object> parameters, ValueFormats resultFormats) {
+        PreparedStatement statement = preparedStatements.getStatement(statementName);
         dispatcher.checkTransactionStatus(statement);
         Portal portal = new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats);
         portals.addPortal(name, portal, false);
         if (statement.readsStoredRelations()) {
             // A query reads the version of its Bind message, whatever precedes its Execute message.
-            portal.resumeExecution(dispatcher);
+            if (preparedStatements.markDescribed(statementName)) {
+                preparedStatements.replaceColumns(statementName, portal.startUndescribedQuery(dispatcher));
+            } else {
+                portal.resumeExecution(dispatcher);
+            }
         }
     }
 
