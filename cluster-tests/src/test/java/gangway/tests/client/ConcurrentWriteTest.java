@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,40 @@ class ConcurrentWriteTest extends ClientTestBase {
             assertThat(rows.get()).containsExactly("new");
             client.waitForRows(ticketsSql, "succeeded");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "bpchar  | true                        | 'A1'          | 'A1  '          | 'A2'",
+                "jsonb   | true                        | '[1]'         | '[1.0]'         | '[2]'",
+                "jsonb[] | true                        | '{1}'         | '{1.0}'         | '{2}'",
+                "float8  | true                        | '0'           | '-0'            | '2'",
+                "numeric | true                        | '1'           | '1.00'          | '2'",
+                "int     | t.billed = t.paid           | 1             | 1               | 2",
+                "int     | t.billed = t.paid + 0 * s.n | 1             | 1               | 2"
+            })
+    void mergesConflictOnlyIfTheirKeysAreEqual(
+            String type, String condition, String key, String equalKey, String otherKey) throws SQLException {
+        client.execute("DROP TABLE IF EXISTS keyed", "CREATE TABLE keyed (k %s, billed int, paid int)".formatted(type));
+        BiFunction<String, Integer, String> createMerge = (value, amount) ->
+                "MERGE INTO keyed t USING (VALUES (%s::%s, %s)) s (k, n) ON t.k = s.k AND %s WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.n, s.n)"
+                        .formatted(value, type, amount, condition);
+
+        client.execute("BEGIN", createMerge.apply(key, 10));
+        otherClient.execute(createMerge.apply(equalKey, 20));
+        client.assertError("40001", "COMMIT");
+
+        client.execute("TRUNCATE keyed", "BEGIN", createMerge.apply(key, 10));
+        otherClient.execute("INSERT INTO keyed VALUES (%s, 20, 20)".formatted(equalKey));
+        client.assertError("40001", "COMMIT");
+
+        client.execute("TRUNCATE keyed", "BEGIN", createMerge.apply(key, 10));
+        otherClient.execute(createMerge.apply(otherKey, 10));
+        client.execute("COMMIT");
+        client.assertRows("SELECT count(*) FROM keyed", "2");
     }
 
     /** Runs {@code sql} {@code runCount} times on each of several connections at once. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param readVersion the catalog version that the statement read, or at which a compaction chose its inputs
  * @param deletedIdsByShard encoded {@link RowIdSet}s that include the deleted rows
  * @param hasInsertions whether it adds rows that are not new versions of others
- * @param mergeKeyColumnIds for a {@code MERGE}, the columns that its condition equates with source values; otherwise null
+ * @param mergeKeyColumnIds for a {@code MERGE}, the columns that its condition equates with source values, and whose
+ *     statistics can show that keys differ; otherwise null
  * @param mergeKeys the keys that a {@code MERGE} writes, if they are known
  */
 public record WriteFootprint(

@@ -9,6 +9,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.KeyHashes;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.WriteFootprint;
+import gangway.expression.text.SortKeys;
 import gangway.plan.catalog.TableDefinition;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.TaskReport;
@@ -77,7 +78,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 compaction == null ? readVersion : compaction.catalogVersion(),
                 deletedIdsByShard,
                 compaction == null && insertedRowCount > 0,
-                keyColumnIds,
+                keyColumnIds == null ? null : listComparableColumnIds(table, keyColumnIds),
                 keyColumnIds == null || insertedRowCount <= 0 ? null : KeyHashes.combineParts(keyColumnIds, keyHashes));
         CatalogChange change = new CatalogChange.AppendWrite(
                 table.id(),
@@ -89,5 +90,13 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 footprint.limitSize());
         return new WriteResult(
                 insertedRowCount + deletedRowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
+    }
+
+    /** Statistics describe stored values, so they can't show that keys differ if equal values can be stored differently. */
+    private static List<Integer> listComparableColumnIds(TableDefinition table, List<Integer> keyColumnIds) {
+        return keyColumnIds.stream()
+                .filter(id -> !SortKeys.isRequiredFor(
+                        table.columns().get(table.getColumnIndex(id)).type()))
+                .toList();
     }
 }

@@ -24,6 +24,7 @@ import gangway.sql.syntax.MergeClause;
 import gangway.sql.syntax.MergeClause.MatchKind;
 import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -99,14 +100,19 @@ final class MergeAnalyzer {
                 .node();
     }
 
-    /** Returns the target's columns that the condition equates with other values. Missing one only adds conflicts. */
+    /** Returns the target's columns that the condition equates with source values. Missing one only adds conflicts. */
     private List<Integer> listKeyColumnIds(QueryNode node) {
         Set<Expression> operands = new HashSet<>();
         if (node instanceof QueryNode.Join join) {
             for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
                 if (conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
                         && operator == ComparisonOperator.EQUAL) {
-                    operands.addAll(List.of(removeWideningCast(left), removeWideningCast(right)));
+                    if (readsOnlySource(right)) {
+                        operands.add(removeWideningCast(left));
+                    }
+                    if (readsOnlySource(left)) {
+                        operands.add(removeWideningCast(right));
+                    }
                 }
             }
         }
@@ -115,6 +121,12 @@ final class MergeAnalyzer {
                 .filter(index -> operands.contains(values.get(index)))
                 .mapToObj(index -> target.table().columns().get(index).id())
                 .toList();
+    }
+
+    private boolean readsOnlySource(Expression expression) {
+        BitSet otherIds = Expressions.getColumnIndexes(expression);
+        otherIds.andNot(QueryNodes.getOutputIds(source.node()));
+        return otherIds.isEmpty();
     }
 
     private static Expression removeWideningCast(Expression expression) {
