@@ -139,4 +139,13 @@ class SchemaChangeTest extends ClientTestBase {
         client.assertRows(
                 client.queryRows("SELECT pg_get_viewdef('stop_list'::regclass)").getFirst(), "1|Oslo", "1|Oslo");
     }
+
+    @Test
+    void wholeRowInAConversionHasOnlyTheTableColumns() throws SQLException {
+        client.execute(
+                "CREATE TABLE converted AS SELECT 1 AS id, 'x'::varchar(9) AS a, 'y'::varchar(9) AS b",
+                "ALTER TABLE converted ALTER a TYPE text USING converted::text, ALTER b TYPE text USING to_jsonb(converted.*)");
+
+        client.assertRows("SELECT a, b FROM converted", "(1,x,y)|{\"a\": \"x\", \"b\": \"y\", \"id\": 1}");
+    }
 }

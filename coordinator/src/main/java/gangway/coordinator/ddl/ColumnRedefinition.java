@@ -30,7 +30,6 @@ final class ColumnRedefinition {
     private static final ImmutableList<TypeKind> INTEGER_KINDS =
             ImmutableList.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
     private static final ImmutableSet<TypeKind> STRING_KINDS = Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR);
-    private static final String CONVERTED_COLUMN_PREFIX = "$converted";
 
     private final SessionState session;
     private final TableDefinition table;
@@ -85,9 +84,8 @@ final class ColumnRedefinition {
         finalColumns.put(old.name(), TableDefinitions.bindDefault(column, sessionValues));
         if (!keepsValues) {
             requireOutsideDistributionKey(table, columnIndex);
-            String interimName = CONVERTED_COLUMN_PREFIX + column.id();
-            interimColumns.add(new ColumnDefinition(column.id(), interimName, newType, column.isNullable()));
-            assignments.add(SqlText.quoteIdentifier(interimName) + " = "
+            interimColumns.add(column.toInterimColumn());
+            assignments.add(SqlText.quoteIdentifier(interimColumns.getLast().name()) + " = "
                     + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
         }
     }

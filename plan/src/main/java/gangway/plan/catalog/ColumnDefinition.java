@@ -24,8 +24,19 @@ public record ColumnDefinition(
             new ColumnDefinition(-2, "$write_id", DataType.BIGINT, false),
             new ColumnDefinition(-3, "$row_index", DataType.BIGINT, false));
 
+    private static final String INTERIM_NAME_PREFIX = "$converted";
+
     public ColumnDefinition(int id, String name, DataType type, boolean isNullable) {
         this(id, name, type, isNullable, null, null);
+    }
+
+    /** Returns the form of this column while the {@code UPDATE} of a type change fills it. No expression can read it. */
+    public ColumnDefinition toInterimColumn() {
+        return new ColumnDefinition(id, INTERIM_NAME_PREFIX + id, type, isNullable);
+    }
+
+    public boolean hasInterimName() {
+        return name.equals(INTERIM_NAME_PREFIX + id);
     }
 
     public ColumnDefinition withName(String newName) {

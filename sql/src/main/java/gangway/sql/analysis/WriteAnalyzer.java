@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes {@code INSERT}, {@code UPDATE} and {@code DELETE} into the query that gives the rows to write. */
@@ -43,10 +44,10 @@ final class WriteAnalyzer {
     /** {@code outputs} is as in {@link AnalyzedStatement}. */
     record Result(QueryNode node, List<Expression> outputs, Write write) {}
 
-    /** The rows that a statement may update or delete. */
-    record TargetScan(TableDefinition table, Source source, List<Expression> rowId) {
+    /** The rows that a statement may update or delete. {@code fields} has all columns, and {@code source} the readable ones. */
+    record TargetScan(TableDefinition table, List<Field> fields, Source source, List<Expression> rowId) {
         List<Expression> replaceValues(Map<String, Expression> newValuesByName) {
-            return source.namespace().fields().stream()
+            return fields.stream()
                     .map(field -> newValuesByName.getOrDefault(field.name(), field.value()))
                     .toList();
         }
@@ -184,10 +185,15 @@ final class WriteAnalyzer {
         AnalyzedQuery scan = new TableAnalyzer(context, scope)
                 .createScan(table, QueryNodes.concatenate(table.columns(), ColumnDefinition.ROW_ID));
         List<Field> fields = scan.fields().subList(0, columnCount);
-        Namespace names =
-                Namespace.ofTable(table.name().schema(), table.name().name(), fields, Constant.TRUE, reference.alias());
+        List<Field> readableFields = IntStream.range(0, columnCount)
+                .filter(index -> !table.columns().get(index).hasInterimName())
+                .mapToObj(fields::get)
+                .toList();
+        Namespace names = Namespace.ofTable(
+                table.name().schema(), table.name().name(), readableFields, Constant.TRUE, reference.alias());
         return new TargetScan(
                 table,
+                fields,
                 new Source(scan.node(), names, List.of()),
                 Field.getValues(scan.fields().subList(columnCount, scan.fields().size())));
     }
