@@ -148,4 +148,14 @@ class SchemaChangeTest extends ClientTestBase {
 
         client.assertRows("SELECT a, b FROM converted", "(1,x,y)|{\"a\": \"x\", \"b\": \"y\", \"id\": 1}");
     }
+
+    @Test
+    void refusesDefaultAsAConversion() throws SQLException {
+        client.execute("CREATE TABLE unconverted AS SELECT 1 AS id, 2 AS n");
+
+        client.assertError("42601", "ALTER TABLE unconverted ALTER n TYPE text USING DEFAULT");
+        client.assertError("42601", "ALTER TABLE unconverted ALTER n TYPE text USING ((DEFAULT))");
+
+        client.assertRows("TABLE unconverted", "1|2");
+    }
 }

@@ -1,5 +1,6 @@
 package gangway.sql.syntax;
 
+import gangway.columnar.SqlState;
 import gangway.sql.syntax.AlterAction.AddColumn;
 import gangway.sql.syntax.AlterAction.AddConstraint;
 import gangway.sql.syntax.AlterAction.DropColumn;
@@ -185,7 +186,7 @@ final class TableElementParser {
             return new SetColumnType(
                     columnName,
                     types.parseType(),
-                    tokens.accept("using") ? tokens.captureText(expressions::parseExpression) : null);
+                    tokens.accept("using") ? tokens.captureText(this::parseConversion) : null);
         }
         boolean isSet = tokens.expectAny("set", "drop").equals("set");
         if (tokens.accept("default")) {
@@ -193,5 +194,12 @@ final class TableElementParser {
         }
         tokens.expect("not", "null");
         return new SetNotNull(columnName, isSet);
+    }
+
+    /** The expression becomes the value of an {@code UPDATE}, which would accept {@code DEFAULT}. */
+    private void parseConversion() {
+        if (expressions.parseExpression() instanceof SqlExpression.DefaultValue(int position)) {
+            throw SqlText.createError(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", position);
+        }
     }
 }
