@@ -21,7 +21,7 @@ final class BuildBuffer {
     /** Copies {@code batch}, and returns whether there is memory for more. */
     boolean appendBatch(Batch batch) {
         rows.appendBatch(batch);
-        return memory.tryResize(JoinTable.estimateBuildBytes(layout, rows));
+        return memory.tryResize(JoinTable.estimateBuildBytes(layout.table, rows));
     }
 
     /** Takes over the rows of {@code others}, and returns whether there is memory for one table of all rows. */
@@ -30,7 +30,7 @@ final class BuildBuffer {
             rows.absorbRows(other.removeRows());
             memory.absorbReservation(other.memory);
         }
-        return memory.tryResize(JoinTable.estimateBuildBytes(layout, rows));
+        return memory.tryResize(JoinTable.estimateBuildBytes(layout.table, rows));
     }
 
     long getRowCount() {

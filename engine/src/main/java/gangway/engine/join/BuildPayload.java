@@ -25,13 +25,13 @@ final class BuildPayload {
     private final AtomicInteger claimedBatchCount = new AtomicInteger();
 
     /** Allocates the rows of {@code input}, which {@link #storeRows} fills. */
-    BuildPayload(JoinLayout layout, BuildRows input, Runnable checkpoint) {
-        buildColumns = layout.payloadColumns;
+    BuildPayload(TableLayout layout, BuildRows input, Runnable checkpoint) {
+        buildColumns = Ints.toArray(layout.payloadColumns());
         columns = new PayloadColumn[buildColumns.length];
         CodeRange[] ranges = new CodeRange[columns.length];
         for (int index = 0; index < columns.length; index++) {
             int buildColumn = buildColumns[index];
-            columns[index] = new PayloadColumn(layout.buildTypes.get(buildColumn), input, buildColumn);
+            columns[index] = new PayloadColumn(layout.buildTypes().get(buildColumn), input, buildColumn);
             CodeRange integerRange = input.getRange(buildColumn);
             ranges[index] = integerRange != null
                     ? integerRange

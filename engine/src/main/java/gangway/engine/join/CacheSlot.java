@@ -1,14 +1,11 @@
 package gangway.engine.join;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import gangway.engine.context.BuildCache;
 import gangway.engine.context.TaskContext;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
-import gangway.plan.node.JoinInequality;
-import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
@@ -19,16 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry of a {@link BuildCache} for one join's table. Immutable. */
 record CacheSlot(BuildCache cache, Key key, long keyBytes) {
-    /** Everything that a table depends on, besides the files. {@code inequalities} refer to build columns by the probe's width. */
-    record Key(
-            PlanNode build,
-            JoinType type,
-            List<JoinKey> keys,
-            List<Integer> payloadColumns,
-            boolean needsPairs,
-            List<JoinInequality> inequalities,
-            int probeColumnCount,
-            BitSet requestedSummaries) {}
+    /** Everything that a table depends on, besides the files. */
+    record Key(PlanNode build, TableLayout layout, BitSet requestedSummaries) {}
 
     record Build(JoinTable table, List<@Nullable BuildKeySummary> summaries) {
         long getRetainedBytes() {
@@ -42,7 +31,7 @@ record CacheSlot(BuildCache cache, Key key, long keyBytes) {
 
     /** Returns null unless {@code build} only filters and projects a cacheable scan, and probing never changes the table. */
     static @Nullable CacheSlot findSlot(
-            PlanNode build, JoinLayout layout, BitSet requestedSummaries, TaskContext context) {
+            PlanNode build, TableLayout layout, BitSet requestedSummaries, TaskContext context) {
         List<Expression> expressions = new ArrayList<>();
         PlanNode source = build;
         while (source instanceof PlanNode.Project || source instanceof PlanNode.Filter) {
@@ -54,7 +43,7 @@ record CacheSlot(BuildCache cache, Key key, long keyBytes) {
         }
         if (!(source instanceof PlanNode.TableScan scan)
                 || layout.tracksBuildRows()
-                || layout.type == JoinType.NULL_AWARE_MARK
+                || layout.type() == JoinType.NULL_AWARE_MARK
                 || !Iterables.all(expressions, FunctionRegistry::isImmutable)) {
             return null;
         }
@@ -63,15 +52,7 @@ record CacheSlot(BuildCache cache, Key key, long keyBytes) {
                 ? null
                 : new CacheSlot(
                         cache,
-                        new Key(
-                                clearScanId(build),
-                                layout.type,
-                                layout.keys,
-                                Ints.asList(layout.payloadColumns),
-                                layout.needsPairs(),
-                                layout.inequalities,
-                                layout.inequalities.isEmpty() ? 0 : layout.probeTypes.size(),
-                                requestedSummaries),
+                        new Key(clearScanId(build), layout, requestedSummaries),
                         estimateKeyBytes(scan, expressions));
     }
 

@@ -91,7 +91,7 @@ public final class HashJoin {
 
     /** Returns whether the host can cache the table of {@code build}, which must then get no runtime filter. */
     public boolean attachCache(PlanNode build, TaskContext context) {
-        cacheSlot = CacheSlot.findSlot(build, layout, requestedSummaries, context);
+        cacheSlot = CacheSlot.findSlot(build, layout.table, requestedSummaries, context);
         return cacheSlot != null;
     }
 
@@ -129,8 +129,8 @@ public final class HashJoin {
         }
         BuildRows rows = buffer.removeRows();
         tableMemory.absorbReservation(buffer.memory);
-        KeyIndex index = KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
-        JoinTable newTable = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
+        KeyIndex index = KeyIndex.indexKeys(layout.table, layout.keys, rows, driver::checkpoint);
+        JoinTable newTable = new JoinTable(layout.table, layout.keys, rows, index, driver::checkpoint);
         adoptTable(newTable);
         summarizeKeys(rows, index.bitmap(), driver);
         return participant -> newTable.storeRows(participant::checkpoint);
@@ -159,9 +159,10 @@ public final class HashJoin {
         }
         int[] columns = Arrays.copyOf(
                 JoinLayout.getColumns(layout.keys, JoinKey::probeColumn),
-                layout.keys.size() + layout.inequalities.size());
-        for (int index = 0; index < layout.inequalities.size(); index++) {
-            columns[layout.keys.size() + index] = JoinLayout.getProbeColumn(layout.inequalities.get(index));
+                layout.keys.size() + layout.table.inequalities().size());
+        for (int index = 0; index < layout.table.inequalities().size(); index++) {
+            columns[layout.keys.size() + index] =
+                    JoinLayout.getProbeColumn(layout.table.inequalities().get(index));
         }
         return columns;
     }
@@ -197,7 +198,7 @@ public final class HashJoin {
                 output.finish();
             };
         }
-        if (!layout.tracksBuildRows()) {
+        if (!layout.table.tracksBuildRows()) {
             return null;
         }
         return driver -> {
@@ -209,7 +210,7 @@ public final class HashJoin {
 
     /** Returns whether the probe steps may run again, with other rows. Valid after {@link #finishBuild}. */
     public boolean isReusable() {
-        return table != null && !layout.tracksBuildRows();
+        return table != null && !layout.table.tracksBuildRows();
     }
 
     /** Returns whether positions replace output columns, which needs one table with unique keys. Valid after {@link #finishBuild}. */
@@ -264,8 +265,8 @@ public final class HashJoin {
                             : BuildKeySummary.summarizeColumn(
                                     type, rows, key.buildColumn(), bitmap, buildsWholeTable, driver::checkpoint));
         }
-        for (JoinInequality inequality : layout.inequalities) {
-            summaries.add(BuildKeySummary.summarizeBound(inequality, rows, layout.getBuildColumn(inequality)));
+        for (JoinInequality inequality : layout.table.inequalities()) {
+            summaries.add(BuildKeySummary.summarizeBound(inequality, rows, layout.table.getBuildColumn(inequality)));
         }
     }
 

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class JoinLayout {
     final JoinType type;
     final List<JoinKey> keys;
-    /** The keys that a probe row shares with every build row that can affect its result. */
     final List<JoinKey> candidateKeys;
 
     final List<DataType> probeTypes;
@@ -33,15 +32,8 @@ final class JoinLayout {
     final int[] residualColumns;
 
     final @Nullable Expression residual;
-    /** The conjuncts of the residual that compare a probe column with a build column. */
-    final List<JoinInequality> inequalities;
-
-    /** The conjuncts {@code probe IS NULL OR build operator probe}, each with its sides exchanged. */
-    final List<JoinInequality> openProbeBounds;
-
     final int residualConjunctCount;
-    /** The build columns that the output or the residual reads. */
-    final int[] payloadColumns;
+    final TableLayout table;
 
     /** The outputs that a table with unique keys replaces: the first by the build row's position, and the others by 0. */
     final int[] replacedOutputs;
@@ -51,7 +43,6 @@ final class JoinLayout {
         this.replacedOutputs = replacedOutputs;
         type = node.type();
         keys = node.keys();
-        candidateKeys = type == JoinType.NULL_AWARE_MARK ? keys.subList(0, keys.size() - 1) : keys;
         probeTypes = node.probe().getOutputTypes();
         buildTypes = node.build().getOutputTypes();
         outputColumns = Ints.toArray(node.outputColumns());
@@ -62,9 +53,11 @@ final class JoinLayout {
         residualColumns = columns;
         List<Expression> conjuncts = condition == null ? List.of() : Expressions.splitConjuncts(condition);
         residualConjunctCount = conjuncts.size();
-        inequalities = JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
+        List<JoinInequality> inequalities =
+                JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
         inequalities.removeIf(inequality -> !isSearchable(inequality));
-        openProbeBounds = JoinInequality.fromConjuncts(conjuncts, column -> column >= probeTypes.size());
+        List<JoinInequality> openProbeBounds =
+                JoinInequality.fromConjuncts(conjuncts, column -> column >= probeTypes.size());
         openProbeBounds.removeIf(inequality -> !inequality.acceptsNull() || !isSearchable(inequality));
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
@@ -75,8 +68,18 @@ final class JoinLayout {
         for (int column : retainedColumns) {
             usedColumns.set(probeTypes.size() + column);
         }
-        payloadColumns = usedColumns.get(probeTypes.size(), probeTypes.size() + buildTypes.size()).stream()
-                .toArray();
+        table = new TableLayout(
+                type,
+                keys,
+                buildTypes,
+                usedColumns.get(probeTypes.size(), probeTypes.size() + buildTypes.size()).stream()
+                        .boxed()
+                        .toList(),
+                residual != null,
+                inequalities,
+                openProbeBounds,
+                inequalities.isEmpty() && openProbeBounds.isEmpty() ? 0 : probeTypes.size());
+        candidateKeys = table.getCandidateKeys();
         for (JoinKey key : keys) {
             DataType probeType = probeTypes.get(key.probeColumn());
             DataType buildType = buildTypes.get(key.buildColumn());
@@ -105,22 +108,8 @@ final class JoinLayout {
         return ((ColumnReference) inequality.probe()).index();
     }
 
-    int getBuildColumn(JoinInequality inequality) {
-        return ((ColumnReference) inequality.build()).index() - probeTypes.size();
-    }
-
     /** Returns whether the output depends on which probe rows have a match. */
     boolean tracksProbeRows() {
         return type.emitsUnmatchedProbeRows() || type == JoinType.SEMI;
-    }
-
-    /** Returns whether the output depends on which build rows have a match. */
-    boolean tracksBuildRows() {
-        return type.emitsUnmatchedBuildRows() || type == JoinType.RIGHT_SEMI;
-    }
-
-    /** Returns whether matching pairs must be enumerated; otherwise it is enough to know which keys match. */
-    boolean needsPairs() {
-        return type.emitsPairs() || residual != null;
     }
 }

@@ -58,7 +58,7 @@ final class JoinTable {
     /** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
     final AtomicInteger nextEmittedRow = new AtomicInteger();
 
-    private final JoinLayout layout;
+    private final TableLayout layout;
     private final Supplier<KeyFinder> finders;
     private final int @Nullable [] flagIndexByPosition;
     private final long indexBytes;
@@ -75,11 +75,11 @@ final class JoinTable {
     private @Nullable JoinTable nullCandidates;
 
     /** Orders {@code rows} by the ids of {@code index}. The table is complete after {@link #finishTable}. */
-    JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
+    JoinTable(TableLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
         rowCount = rows.getRowCount();
-        nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
+        nullAwareRows = layout.type() == JoinType.NULL_AWARE_MARK ? rows : null;
         finders = index.finders();
         hasDenseKey = index.bitmap() != null;
         int[] idByRow = index.idByRow();
@@ -96,9 +96,10 @@ final class JoinTable {
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() && keyCount < rowCount ? idByRow : null;
         input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
         payload = new BuildPayload(layout, rows, checkpoint);
-        unmatchedRanges = keyOffsets != null && layout.tracksBuildRows() && !layout.type.emitsPairs()
-                ? new UnmatchedRanges(keyOffsets)
-                : null;
+        unmatchedRanges =
+                keyOffsets != null && layout.tracksBuildRows() && !layout.type().emitsPairs()
+                        ? new UnmatchedRanges(keyOffsets)
+                        : null;
         indexBytes = index.retainedBytes()
                 + (unmatchedRanges == null ? 0 : 2L * Integer.BYTES * keyCount)
                 + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
@@ -106,28 +107,28 @@ final class JoinTable {
     }
 
     /** Estimates the memory that {@code rows} and their table take together while it is built. */
-    static long estimateBuildBytes(JoinLayout layout, BuildRows rows) {
+    static long estimateBuildBytes(TableLayout layout, BuildRows rows) {
         long bytesPerRow =
-                (long) POSITION_BYTES_PER_ROW + (layout.inequalities.isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
+                (long) POSITION_BYTES_PER_ROW + (layout.inequalities().isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
         long byteCount = rows.getRetainedBytes() + bytesPerRow * rows.getRowCount();
-        for (int column : layout.payloadColumns) {
+        for (int column : layout.payloadColumns()) {
             byteCount += rows.estimatePayloadBytes(column);
         }
-        if (KeyIndex.hasDenseKey(layout, layout.keys, rows)) {
+        if (KeyIndex.hasDenseKey(layout, layout.keys(), rows)) {
             // The index and the key filter each take up to two bits per value of the range.
             return byteCount
-                    + requireNonNull(rows.getRange(layout.keys.getFirst().buildColumn()))
+                    + requireNonNull(rows.getRange(layout.keys().getFirst().buildColumn()))
                                     .getSpan()
                             / 2;
         }
-        for (JoinKey key : layout.keys) {
+        for (JoinKey key : layout.keys()) {
             byteCount += rows.estimatePayloadBytes(key.buildColumn());
         }
         return byteCount + (long) HASH_BYTES_PER_ROW * rows.getRowCount();
     }
 
     /** Returns a complete table that the calling driver has built alone. */
-    static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    static JoinTable buildTable(TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         JoinTable table =
                 new JoinTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint);
         table.storeRows(checkpoint);
@@ -154,12 +155,12 @@ final class JoinTable {
     /** Called on one driver, after all have returned from {@link #storeRows}. */
     void finishTable(Runnable checkpoint) {
         input = null;
-        if (keyOffsets == null || layout.residual == null) {
+        if (keyOffsets == null || !layout.hasResidual()) {
             return;
         }
         periodIndex = PeriodIndex.tryCreate(layout, payload, keyOffsets, checkpoint);
         hasLongSearches = periodIndex == null && RangeIndex.estimateRowsPerKey(keyOffsets) >= MIN_LONG_SEARCH_ROW_COUNT;
-        if (hasLongSearches && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
+        if (hasLongSearches && !layout.inequalities().isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
             rangeIndex = new RangeIndex(layout, payload, keyOffsets, checkpoint);
         }
     }
@@ -197,8 +198,8 @@ final class JoinTable {
     /** For a null-aware join, returns all rows, indexed without the last key. */
     synchronized JoinTable getAllCandidates() {
         if (allCandidates == null) {
-            allCandidates =
-                    buildTable(layout, layout.candidateKeys, requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
+            allCandidates = buildTable(
+                    layout, layout.getCandidateKeys(), requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
         }
         return allCandidates;
     }
@@ -206,8 +207,8 @@ final class JoinTable {
     /** For a null-aware join, returns the rows whose last key is NULL, indexed without that key. */
     synchronized JoinTable getNullCandidates() {
         if (nullCandidates == null) {
-            BuildRows nullRows = new BuildRows(layout.buildTypes);
-            BatchGatherer gatherer = new BatchGatherer(layout.buildTypes);
+            BuildRows nullRows = new BuildRows(layout.buildTypes());
+            BatchGatherer gatherer = new BatchGatherer(layout.buildTypes());
             RowSelection selection = new RowSelection();
             for (Batch batch : requireNonNull(nullAwareRows).getBatches()) {
                 boolean[] nulls = batch.getColumn(keys.getLast().buildColumn()).nulls();
@@ -216,7 +217,7 @@ final class JoinTable {
                     nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
                 }
             }
-            nullCandidates = buildTable(layout, layout.candidateKeys, nullRows, JoinTable::skipCheckpoint);
+            nullCandidates = buildTable(layout, layout.getCandidateKeys(), nullRows, JoinTable::skipCheckpoint);
         }
         return nullCandidates;
     }

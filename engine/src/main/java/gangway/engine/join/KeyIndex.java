@@ -37,12 +37,13 @@ record KeyIndex(
     private static final int MAX_COMBINATIONS_PER_ROW = 16;
 
     /** Returns whether the columns of a composite key have so few values that a {@link KeyTable} will index an array. */
-    private static boolean haveFewCombinations(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
+    private static boolean haveFewCombinations(TableLayout layout, List<JoinKey> keys, BuildRows rows) {
         double combinationCount = 1;
         for (JoinKey key : keys.size() == 1 ? List.<JoinKey>of() : keys) {
             CodeRange range = rows.getRange(key.buildColumn());
             combinationCount *= range == null
-                    ? rows.estimateDistinctCount(key.buildColumn(), layout.buildTypes.get(key.buildColumn()))
+                    ? rows.estimateDistinctCount(
+                            key.buildColumn(), layout.buildTypes().get(key.buildColumn()))
                     : (double) range.getMaximum() - range.getMinimum() + 1;
         }
         return keys.size() > 1 && combinationCount <= (double) MAX_COMBINATIONS_PER_ROW * rows.getRowCount();
@@ -53,7 +54,7 @@ record KeyIndex(
     }
 
     /** Indexes {@code keys} with the fastest structure that suits their values. */
-    static KeyIndex indexKeys(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    static KeyIndex indexKeys(TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         if (hasDenseKey(layout, keys, rows)) {
             return indexByBitmap(keys.getFirst().buildColumn(), rows, checkpoint);
         }
@@ -78,16 +79,16 @@ record KeyIndex(
     }
 
     private static KeyIndex indexByKeyTable(
-            JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        KeyTable table =
-                new KeyTable(Columns.selectTypes(layout.buildTypes, JoinLayout.getColumns(keys, JoinKey::buildColumn)));
+            TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+        KeyTable table = new KeyTable(
+                Columns.selectTypes(layout.buildTypes(), JoinLayout.getColumns(keys, JoinKey::buildColumn)));
         table.expectKeys(Math.min(rows.getRowCount(), MAX_EXPECTED_KEY_COUNT));
         int[] idByRow = computeIds(table::insertKeys, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
         return new KeyIndex(table::createFinder, table.getKeyCount(), table.getRetainedBytes(), idByRow, null);
     }
 
     /** Returns whether the index of {@code rows} would be a bitmap. */
-    static boolean hasDenseKey(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
+    static boolean hasDenseKey(TableLayout layout, List<JoinKey> keys, BuildRows rows) {
         return keys.size() == 1
                 && isPlainInteger(layout, keys.getFirst(), rows)
                 && BitmapKeyIndex.isSuitable(
@@ -97,9 +98,9 @@ record KeyIndex(
     }
 
     /** Returns whether {@code key} is an integer whose NULL flags an index may ignore. */
-    static boolean isPlainInteger(JoinLayout layout, JoinKey key, BuildRows rows) {
+    static boolean isPlainInteger(TableLayout layout, JoinKey key, BuildRows rows) {
         CodeRange range = rows.getRange(key.buildColumn());
-        return layout.buildTypes.get(key.buildColumn()).getRepresentation() == TypeKind.Representation.LONG
+        return layout.buildTypes().get(key.buildColumn()).getRepresentation() == TypeKind.Representation.LONG
                 && !key.nullsEqual()
                 && range != null
                 && !range.isNullable();

@@ -44,12 +44,12 @@ final class KeyWords {
 
     private final @Nullable KeyTable[] tables;
 
-    KeyWords(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
+    KeyWords(TableLayout layout, List<JoinKey> keys, BuildRows rows) {
         wordOffsets = new int[keys.size() + 1];
         tables = new KeyTable[keys.size()];
         for (int column = 0; column < keys.size(); column++) {
             JoinKey key = keys.get(column);
-            DataType type = layout.buildTypes.get(key.buildColumn());
+            DataType type = layout.buildTypes().get(key.buildColumn());
             int textWordCount = type.getRepresentation() == TypeKind.Representation.TEXT
                     ? findMaxLength(rows.selectColumns(key.buildColumn())) / Long.BYTES + 1
                     : Integer.MAX_VALUE;

@@ -42,8 +42,8 @@ final class PeriodIndex {
 
     /** Returns null if the residual has no period of integers, dates or timestamps, or if two periods of a key overlap. */
     static @Nullable PeriodIndex tryCreate(
-            JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
-        JoinInequality.Period period = JoinInequality.findPeriod(layout.inequalities);
+            TableLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
+        JoinInequality.Period period = JoinInequality.findPeriod(layout.inequalities());
         if (period == null || period.start().probe().type().getRepresentation() != TypeKind.Representation.LONG) {
             return null;
         }
@@ -78,7 +78,8 @@ final class PeriodIndex {
     }
 
     /** Returns the inclusive form of {@code bound} at each position, and flags the positions at which it accepts no value. */
-    private static long[] readBounds(JoinLayout layout, JoinInequality bound, BuildPayload payload, boolean[] isEmpty) {
+    private static long[] readBounds(
+            TableLayout layout, JoinInequality bound, BuildPayload payload, boolean[] isEmpty) {
         BuildPayload.Reader reader = payload.createReader();
         long[] bounds = new long[isEmpty.length];
         long unbounded = bound.isUpperBound() ? Long.MAX_VALUE : Long.MIN_VALUE;

@@ -140,7 +140,7 @@ final class ProbeOperator extends StreamingOperator {
     /** Emits the output that depends on the matches of build rows, after all probe rows have been matched. */
     void emitBuildRows() {
         boolean emitsMatched = layout.type == JoinType.RIGHT_SEMI;
-        while (layout.tracksBuildRows() && downstream.needsInput()) {
+        while (layout.table.tracksBuildRows() && downstream.needsInput()) {
             int startRow = table.nextEmittedRow.getAndAdd(Batch.MAX_ROW_COUNT);
             int endRow = Math.min(table.rowCount, startRow + Batch.MAX_ROW_COUNT);
             if (startRow >= endRow) {

@@ -31,9 +31,9 @@ final class RangeIndex {
     /** A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's. */
     private record Inequality(
             int probeColumn, int buildColumn, long inversion, boolean acceptsNull, boolean acceptsNullProbe) {
-        static List<Inequality> fromLayout(JoinLayout layout) {
+        static List<Inequality> fromLayout(TableLayout layout) {
             List<Inequality> inequalities = new ArrayList<>();
-            for (JoinInequality source : layout.inequalities) {
+            for (JoinInequality source : layout.inequalities()) {
                 inequalities.add(new Inequality(
                         JoinLayout.getProbeColumn(source),
                         layout.getBuildColumn(source),
@@ -41,7 +41,7 @@ final class RangeIndex {
                         source.acceptsNull(),
                         false));
             }
-            for (JoinInequality exchanged : layout.openProbeBounds) {
+            for (JoinInequality exchanged : layout.openProbeBounds()) {
                 JoinInequality source = new JoinInequality(
                         /* probe= */ exchanged.build(),
                         exchanged.operator().swapOperands(),
@@ -69,7 +69,7 @@ final class RangeIndex {
     /** Level 0 has the second image of each entry, and each higher level the maximum of two nodes of the level below. */
     private final long[][] secondMaxima;
 
-    RangeIndex(JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
+    RangeIndex(TableLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         int rowCount = keyOffsets[keyOffsets.length - 1];
         List<Inequality> inequalities = Inequality.fromLayout(layout);
         // Two bounds of one column exclude more than another comparison, such as that of two ids in a self join.

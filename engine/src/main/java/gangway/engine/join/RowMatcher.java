@@ -140,7 +140,7 @@ final class RowMatcher {
             candidateFinder.loadBatch(probe);
         }
         // If one match decides a probe row, its pairs are tested in rounds of growing size.
-        boolean[] decidedFlags = consumer != null || layout.tracksBuildRows() ? null : probeFlags;
+        boolean[] decidedFlags = consumer != null || layout.table.tracksBuildRows() ? null : probeFlags;
         long maxPairCount = decidedFlags == null ? Integer.MAX_VALUE : 2;
         while (matchRound(probe, probeFlags, decidedFlags, maxPairCount)) {
             maxPairCount *= 4;
@@ -230,7 +230,7 @@ final class RowMatcher {
         if (probeFlags != null) {
             setFlags(probeFlags, rows.indexes(), count);
         }
-        if (layout.tracksBuildRows()) {
+        if (layout.table.tracksBuildRows()) {
             setFlags(table.matchFlags, matches, count);
         }
         return consumer == null || count == 0 || consumer.acceptPairs(rows, matches, count);

@@ -55,7 +55,7 @@ final class RuleFinder implements CandidateFinder {
                 .count();
         if (layout.residual == null
                 || probeColumnCount < 2
-                || !layout.inequalities.isEmpty()
+                || !layout.table.inequalities().isEmpty()
                 || table.rowCount < MIN_RULE_COUNT
                 || table.rowCount > Batch.MAX_ROW_COUNT
                 || table.keyOffsets == null

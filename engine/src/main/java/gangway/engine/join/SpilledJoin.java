@@ -99,7 +99,7 @@ final class SpilledJoin {
             @Nullable ProbeFlagQueue laterFlags) {
         ProbeOperator operator = new ProbeOperator(
                 layout,
-                JoinTable.buildTable(layout, layout.keys, chunk.removeRows(), driver::checkpoint),
+                JoinTable.buildTable(layout.table, layout.keys, chunk.removeRows(), driver::checkpoint),
                 driver,
                 output);
 
