@@ -82,11 +82,13 @@ final class DateTimeFieldFunctions {
                             row.getLong(2)));
         }
         library.defineUnboxedLong(
-                "date_trunc(text,timestamptz,text) timestamptz",
-                row -> FieldTruncation.truncateTimestamp(
-                        getField(row),
-                        row.getLong(1),
-                        TimeZones.parseZone(row.getText(2), row.getSession().timeZone())));
+                        "date_trunc(text,timestamptz,text) timestamptz",
+                        row -> FieldTruncation.truncateTimestamp(
+                                getField(row),
+                                row.getLong(1),
+                                TimeZones.parseZone(
+                                        row.getText(2), row.getSession().timeZone())))
+                .setVolatility(Volatility.STABLE);
         library.define(
                 "date_trunc(text,interval) interval",
                 row -> FieldTruncation.truncateInterval(getField(row), row.getInterval(1)));

@@ -167,12 +167,15 @@ final class DateTimeFunctions {
     }
 
     private static void defineZoneConversions(FunctionLibrary library) {
+        // The session's zone decides what an abbreviation such as CST means.
         library.defineUnboxedLong(
-                "timezone(text,timestamptz) timestamp",
-                row -> DateTimes.checkTimestamp(getZoneConverter(row).convertToLocal(row.getLong(1))));
+                        "timezone(text,timestamptz) timestamp",
+                        row -> DateTimes.checkTimestamp(getZoneConverter(row).convertToLocal(row.getLong(1))))
+                .setVolatility(Volatility.STABLE);
         library.defineUnboxedLong(
-                "timezone(text,timestamp) timestamptz",
-                row -> getZoneConverter(row).convertToUtc(row.getLong(1)));
+                        "timezone(text,timestamp) timestamptz",
+                        row -> getZoneConverter(row).convertToUtc(row.getLong(1)))
+                .setVolatility(Volatility.STABLE);
         library.defineUnboxedLong(
                 "timezone(interval,timestamptz) timestamp",
                 row -> DateTimes.addMicros(row.getLong(1), getOffsetMicros(row)));

@@ -31,14 +31,17 @@ final class FormattingFunctions {
     private FormattingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.defineUnboxedText("to_char(timestamp,text) text", (row, output) -> writeTimestamp(row, null, output));
+        library.defineUnboxedText("to_char(timestamp,text) text", (row, output) -> writeTimestamp(row, null, output))
+                .setVolatility(Volatility.STABLE);
         library.defineUnboxedText(
                         "to_char(timestamptz,text) text", (row, output) -> writeTimestamp(row, row.getZone(), output))
                 .setVolatility(Volatility.STABLE);
         library.defineUnboxedText(
-                "to_char(interval,text) text",
-                (row, output) -> writeFields(row, CalendarFields.fromInterval(row.getInterval(0)), output));
-        library.define("to_date(text,text) date", row -> readFields(row).getDate());
+                        "to_char(interval,text) text",
+                        (row, output) -> writeFields(row, CalendarFields.fromInterval(row.getInterval(0)), output))
+                .setVolatility(Volatility.STABLE);
+        library.define("to_date(text,text) date", row -> readFields(row).getDate())
+                .setVolatility(Volatility.STABLE);
         library.define(
                         "to_timestamp(text,text) timestamptz",
                         row -> readFields(row).getTimestamp(row.getZone()))

@@ -13,12 +13,15 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Constant;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.text.TextCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class FunctionCatalogTest {
@@ -66,27 +69,17 @@ class FunctionCatalogTest {
             "{1,NULL}",
             "[1,{\"a\":2}]");
 
+    private final Map<DataType, List<Expression>> samplesByType = new HashMap<>();
+
     @Test
     void everyFunctionReturnsItsDeclaredTypeOrSqlErrorForExtremeArguments() {
         Random random = new Random(1);
-        Map<DataType, List<Expression>> samplesByType = new HashMap<>();
         List<String> failures = new ArrayList<>();
         for (FunctionDefinition definition : FunctionCatalog.getAllDefinitions()) {
             FunctionSignature signature = definition.getSignature();
             for (int iteration = 0; iteration < 60; iteration++) {
-                List<Expression> arguments = new ArrayList<>();
-                for (DeclaredType parameter : signature
-                        .parameters()
-                        .subList(
-                                0,
-                                random.nextInt(
-                                        signature.minArgumentCount(),
-                                        signature.parameters().size() + 1))) {
-                    List<Expression> samples = samplesByType.computeIfAbsent(
-                            instantiateType(parameter), FunctionCatalogTest::createSamples);
-                    arguments.add(samples.get(random.nextInt(samples.size())));
-                }
-                Throwable thrown = catchThrowable(() -> evaluateCall(definition, arguments));
+                List<Expression> arguments = drawArguments(signature, random);
+                Throwable thrown = catchThrowable(() -> evaluateCall(definition, arguments, CONTEXT));
                 if (thrown != null && !(thrown instanceof SqlException)) {
                     failures.add("%s with %s: %s".formatted(signature.id(), getValues(arguments), thrown));
                     break;
@@ -96,12 +89,53 @@ class FunctionCatalogTest {
         assertThat(String.join("\n", failures)).isEmpty();
     }
 
-    private static void evaluateCall(FunctionDefinition definition, List<Expression> arguments) {
-        Expression call = definition.createCall(
+    /** Workers share the results of immutable expressions among sessions. */
+    @Test
+    void noImmutableFunctionReadsTheSession() {
+        Random random = new Random(2);
+        Set<String> readers = new TreeSet<>();
+        for (FunctionDefinition definition : FunctionCatalog.getAllDefinitions()) {
+            for (int iteration = 0; iteration < 200; iteration++) {
+                List<Expression> arguments = drawArguments(definition.getSignature(), random);
+                try {
+                    if (FunctionRegistry.isImmutable(createCall(definition, arguments))) {
+                        evaluateCall(definition, arguments, CONTEXT);
+                        // Without a session, the use of any setting throws.
+                        if (catchThrowable(() -> evaluateCall(definition, arguments, () -> null)) != null) {
+                            readers.add(definition.getSignature().id());
+                        }
+                    }
+                } catch (SqlException _) {
+                    // The arguments are invalid for this function.
+                }
+            }
+        }
+        assertThat(readers).isEmpty();
+    }
+
+    private List<Expression> drawArguments(FunctionSignature signature, Random random) {
+        int argumentCount = random.nextInt(
+                signature.minArgumentCount(), signature.parameters().size() + 1);
+        List<Expression> arguments = new ArrayList<>();
+        for (DeclaredType parameter : signature.parameters().subList(0, argumentCount)) {
+            List<Expression> samples =
+                    samplesByType.computeIfAbsent(instantiateType(parameter), FunctionCatalogTest::createSamples);
+            arguments.add(samples.get(random.nextInt(samples.size())));
+        }
+        return arguments;
+    }
+
+    private static Expression createCall(FunctionDefinition definition, List<Expression> arguments) {
+        return definition.createCall(
                 arguments, instantiateType(definition.getSignature().result()));
+    }
+
+    private static void evaluateCall(
+            FunctionDefinition definition, List<Expression> arguments, EvaluationContext context) {
+        Expression call = createCall(definition, arguments);
         Object value = definition.returnsSet()
-                ? Iterators.getNext(Evaluator.generateRows((Call) call, getValues(arguments), CONTEXT), null)
-                : Evaluator.evaluateConstant(call, CONTEXT);
+                ? Iterators.getNext(Evaluator.generateRows((Call) call, getValues(arguments), context), null)
+                : Evaluator.evaluateConstant(call, context);
         if (value != null) {
             assertThat(TextCodec.forType(call.type(), CONTEXT.getSession()).formatValue(value))
                     .isNotNull();
