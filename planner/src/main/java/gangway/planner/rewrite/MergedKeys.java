@@ -4,6 +4,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.sql.algebra.Nullability;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode.Join;
 import gangway.sql.algebra.QueryNodes;
@@ -15,7 +16,7 @@ import java.util.function.Function;
  * The keys of a full join, as {@code USING} or {@code coalesce(a.key, b.key)} merges them. A merged key equals the key of each
  * input row from which a result row stems, so a condition on it applies to both inputs.
  *
- * @param equalities have the form {@code left input = right input}
+ * @param equalities have the form {@code left input = right input}, and each operand is NULL in a padded row
  */
 record MergedKeys(List<Comparison> equalities) {
     static MergedKeys fromJoin(Join join) {
@@ -24,7 +25,9 @@ record MergedKeys(List<Comparison> equalities) {
             Comparison equality = DisjunctiveJoins.findEquality(conjunct, join);
             if (equality != null
                     && Predicates.areEqualValuesIdentical(equality.left().type())
-                    && equality.left().type().equals(equality.right().type())) {
+                    && equality.left().type().equals(equality.right().type())
+                    && Nullability.propagatesNull(equality.left(), QueryNodes.getOutputIds(join.left()))
+                    && Nullability.propagatesNull(equality.right(), QueryNodes.getOutputIds(join.right()))) {
                 equalities.add(equality);
             }
         }

@@ -65,7 +65,11 @@ public final class Nullability {
         };
     }
 
-    private static boolean propagatesNull(Expression value, BitSet nullIds) {
+    /** Returns whether {@code value} is NULL for every row in which all columns of {@code nullIds} are NULL. */
+    public static boolean propagatesNull(Expression value, BitSet nullIds) {
+        if (value instanceof Expression.Coalesce coalesce) {
+            return coalesce.operands().stream().allMatch(operand -> propagatesNull(operand, nullIds));
+        }
         List<Expression> strictOperands = switch (value) {
             case Call call when FunctionRegistry.isStrict(call) -> call.arguments();
             case Comparison comparison when comparison.operator().isStrict() -> Expressions.getChildren(value);
