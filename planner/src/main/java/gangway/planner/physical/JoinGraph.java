@@ -268,7 +268,8 @@ final class JoinGraph {
         return (subset & ~set) == 0;
     }
 
-    private void addAttachment(long input, Attachment attachment) {
+    private void addAttachment(long input, Attachment original) {
+        Attachment attachment = filterAttachedInput(input, original);
         List<Expression> expressions = attachment.getExpressions();
         long users = findInputs(expressions) | input;
         addUsers(expressions, users);
@@ -278,6 +279,22 @@ final class JoinGraph {
                         attachment,
                         attachment.conjuncts.stream().map(this::analyzeConjunct).toList(),
                         users & ~input));
+    }
+
+    /** Applies the conjuncts that use only the attached input, as one does after a constant column was inlined, and returns the rest. */
+    private Attachment filterAttachedInput(long input, Attachment attachment) {
+        if (attachment.type == JoinType.FULL || attachment.conjuncts.stream().anyMatch(FunctionRegistry::isVolatile)) {
+            return attachment;
+        }
+        List<Expression> remaining = new ArrayList<>();
+        for (Expression conjunct : attachment.conjuncts) {
+            if (findInputs(List.of(conjunct)) == input) {
+                filterInput(input, conjunct);
+            } else {
+                remaining.add(conjunct);
+            }
+        }
+        return new Attachment(attachment.type, remaining, attachment.inComparison, attachment.mark);
     }
 
     private void addPredicate(Expression predicate) {

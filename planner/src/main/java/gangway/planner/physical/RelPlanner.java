@@ -12,6 +12,7 @@ import gangway.expression.Expressions;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.SortKey;
 import gangway.sql.algebra.Definition;
+import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
@@ -216,9 +217,21 @@ final class RelPlanner {
             return PlannedRel.of(sources.planValues(fields, List.of()), fields);
         }
         OperandList operands = new OperandList(fields);
-        List<SortKey> keys = operands.addSortKeys(sort.keys());
+        List<SortKey> keys = operands.addSortKeys(listVaryingKeys(sort));
         Subplan input = planExpressions(sort.input(), operands.getExpressions());
         return PlannedRel.of(SortPlanner.planSort(input, keys, offset, rowCount), fields);
+    }
+
+    /** Omits the constant keys, so that a limit needs no further rows if no other key remains. */
+    private static List<OrderKey> listVaryingKeys(Sort sort) {
+        Map<ColumnReference, Expression> derivedColumns =
+                sort.input() instanceof Extend extend ? QueryNodes.getDerivedColumns(extend) : Map.of();
+        return sort.keys().stream()
+                .filter(key -> {
+                    Expression value = QueryNodes.substituteColumns(key.expression(), derivedColumns);
+                    return !Predicates.isInvariant(value) || !Predicates.cannotFail(value);
+                })
+                .toList();
     }
 
     private OptionalLong pinRowCount(@Nullable Expression argument, String clause, SqlState negativeState) {
