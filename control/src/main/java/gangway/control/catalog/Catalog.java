@@ -93,6 +93,8 @@ public record Catalog(
                 case CatalogChange.DefinitionChange definition -> new DefinitionEditor(draft).applyChange(definition);
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
+                case CatalogChange.Precondition precondition ->
+                    new PreconditionChecker(draft).checkPrecondition(precondition);
             }
         }
         return draft.build();
@@ -192,6 +194,15 @@ public record Catalog(
 
     public List<View> findDependentViews(QualifiedName name) {
         return viewIndex.findDependentViews(name, views);
+    }
+
+    public boolean hasRelation(long relationId) {
+        return tables.containsKey(relationId) || views.containsKey(relationId);
+    }
+
+    /** Returns a value that changes with the name or definition of a table or view that exists in this version. */
+    public long hashDefinition(long relationId) {
+        return new PreconditionChecker(new CatalogDraft(this, version)).hashDefinition(relationId);
     }
 
     /** Returns the attributes of a table or view that exists in this version. */

@@ -5,8 +5,10 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A change of the {@link Catalog}. The issuer checks privileges; the catalog checks existence and conflicts. */
+/** A change of the {@link Catalog}. The issuer checks privileges; the catalog checks existence and preconditions. */
 public sealed interface CatalogChange {
     /** A change of schemas, tables or views. */
     sealed interface DefinitionChange extends CatalogChange {}
@@ -16,6 +18,54 @@ public sealed interface CatalogChange {
 
     /** A change of teams, users or workers. */
     sealed interface MembershipChange extends CatalogChange {}
+
+    /**
+     * Changes nothing, but fails with SQLSTATE 40001 unless something that a statement relied on still holds. It stands
+     * among the changes at the position of that statement, so it sees the earlier changes of its transaction.
+     */
+    sealed interface Precondition extends CatalogChange {}
+
+    /** A precondition on privileges, which a snapshot takes from the latest version instead of its own. */
+    sealed interface PrivilegePrecondition extends Precondition {}
+
+    /**
+     * The user of the transaction exists and may act for {@code team}, unless that is null.
+     *
+     * @param isStored false for a user that exists without {@code CREATE USER}
+     */
+    record RequireLogin(
+            String userName,
+            long userId,
+            boolean isStored,
+            @Nullable String team,
+            boolean isAdministrator) implements Precondition {}
+
+    /** The user {@code name} equals {@code user} or, if that is null, is not stored. */
+    record RequireUser(String name, @Nullable User user) implements Precondition {}
+
+    record RequireTeam(String name, long creationVersion) implements Precondition {}
+
+    /** {@code team} may create schemas, and no team is named {@code schema}. */
+    record RequireSchemaCreation(String team, String schema) implements Precondition {}
+
+    record RequireSchemaOwner(String name, String owner) implements Precondition {}
+
+    record RequireRelationOwner(long relationId, String owner) implements Precondition {}
+
+    /** {@code definitionHash} is the result of {@link Catalog#hashDefinition}. */
+    record RequireDefinition(long relationId, long definitionHash) implements Precondition {}
+
+    /** Each view that depends on the relation has one of {@code definitionHashes}. */
+    record RequireDependentViews(long relationId, Set<Long> definitionHashes) implements Precondition {}
+
+    record RequireSchemaPrivilege(String team, String schema, Privilege privilege) implements PrivilegePrecondition {}
+
+    /** {@code team} has {@code privilege} on the relation, and {@code USAGE} on its schema unless that is {@code openSchema}. */
+    record RequireRelationPrivilege(
+            String team,
+            long relationId,
+            Privilege privilege,
+            @Nullable String openSchema) implements PrivilegePrecondition {}
 
     record CreateSchema(String name, String owner) implements DefinitionChange {}
 
@@ -98,8 +148,17 @@ public sealed interface CatalogChange {
         }
     }
 
-    /** Creates a team. Its default {@code thread_limit} is at most the smallest capacity of a worker. */
-    record CreateTeam(String name, TeamOptions options, boolean ifNotExists) implements MembershipChange {}
+    /**
+     * Creates a team. Its default {@code thread_limit} is at most the smallest capacity of a worker.
+     *
+     * @param setsCreationVersion false only in logs of 0.4.0 and earlier
+     */
+    record CreateTeam(String name, TeamOptions options, boolean ifNotExists, boolean setsCreationVersion)
+            implements MembershipChange {
+        public CreateTeam(String name, TeamOptions options, boolean ifNotExists) {
+            this(name, options, ifNotExists, true);
+        }
+    }
 
     record AlterTeam(String name, TeamOptions options) implements MembershipChange {}
 

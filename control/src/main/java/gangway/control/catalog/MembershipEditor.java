@@ -22,15 +22,20 @@ final class MembershipEditor {
             case CatalogChange.CreateTeam create -> createTeam(create);
             case CatalogChange.AlterTeam(String name, TeamOptions options) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, options.applyTo(team.settings()), team.isPaused(), team.canCreateSchemas()));
+                putTeam(new Team(
+                        name,
+                        options.applyTo(team.settings()),
+                        team.isPaused(),
+                        team.canCreateSchemas(),
+                        team.creationVersion()));
             }
             case CatalogChange.SetTeamPaused(String name, boolean isPaused) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, team.settings(), isPaused, team.canCreateSchemas()));
+                putTeam(new Team(name, team.settings(), isPaused, team.canCreateSchemas(), team.creationVersion()));
             }
             case CatalogChange.AllowSchemaCreation(String name, boolean isAllowed) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, team.settings(), team.isPaused(), isAllowed));
+                putTeam(new Team(name, team.settings(), team.isPaused(), isAllowed, team.creationVersion()));
             }
             case CatalogChange.DropTeam(String name) -> dropTeam(name);
             case CatalogChange.CreateUser(User user) -> {
@@ -90,7 +95,12 @@ final class MembershipEditor {
                     smallest == null ? Integer.MAX_VALUE : smallest.identity().threadCapacity());
             TeamSettings defaults =
                     new TeamOptions(defaultLimit, null, null, null, null, null).applyTo(TeamSettings.DEFAULT);
-            putTeam(new Team(create.name(), create.options().applyTo(defaults), false));
+            putTeam(new Team(
+                    create.name(),
+                    create.options().applyTo(defaults),
+                    false,
+                    false,
+                    create.setsCreationVersion() ? draft.version : 0));
         } else if (!create.ifNotExists()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(create.name()));
         }

@@ -300,6 +300,7 @@ public final class CoordinatorController {
             }
             case Event.CatalogChanged changed -> {
                 if (++eventCatalogVersion > catalog.version()) {
+                    effects.add(new CoordinatorEffect.ChangesCommitted(changed.changes()));
                     updateCatalog(catalog.applyChanges(changed.changes()));
                 }
             }

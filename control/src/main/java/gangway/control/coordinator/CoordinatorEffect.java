@@ -2,6 +2,7 @@ package gangway.control.coordinator;
 
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadResult;
@@ -9,6 +10,7 @@ import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An action that the host of a {@link CoordinatorController} performs. */
@@ -20,6 +22,9 @@ public sealed interface CoordinatorEffect {
 
     /** The catalog replica has changed. The first one means that the coordinator is registered. */
     record CatalogUpdated(Catalog catalog) implements CoordinatorEffect {}
+
+    /** The changes of one commit. The {@link CatalogUpdated} with their result follows. */
+    record ChangesCommitted(List<CatalogChange> changes) implements CoordinatorEffect {}
 
     /** The lease has ended, and with it every snapshot pin that was requested so far. */
     record SnapshotsLost() implements CoordinatorEffect {}

@@ -451,10 +451,20 @@ public final class ClusterStateMachine {
         if (hasNewTeams) {
             tickets.usage.retainTeams(catalog.teams().keySet());
             scheduler.setTeams(catalog.teams());
+            catalog.teams().values().stream()
+                    .filter(team -> team.creationVersion() == catalog.version())
+                    .forEach(team -> detachEarlierTeam(team.name()));
         }
         if (hasNewTeams || hasNewWorkers) {
             tickets.revalidatePlans(catalog.workers());
         }
+    }
+
+    /** Keeps a new team from inheriting the tickets, results, request ids and usage of a dropped team of its name. */
+    private void detachEarlierTeam(String name) {
+        tickets.usage.removeTeam(name);
+        tickets.history.restrictTickets(name);
+        tickets.requests.detachTeam(name);
     }
 
     private void sendDeferredReplies() {

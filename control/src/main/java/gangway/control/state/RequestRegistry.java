@@ -39,6 +39,9 @@ public final class RequestRegistry {
 
     private static final int OBJECT_BYTES = 64;
 
+    /** No team has this name. */
+    private static final String NO_TEAM = "";
+
     /** The replicated fields. Each team's elements are in order of age. */
     public record Snapshot(List<Commit> commits, List<Submission> submissions, List<Ticket> finishedTickets) {
         public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
@@ -212,11 +215,38 @@ public final class RequestRegistry {
                     && team.commits.element().clusterTimeMillis() + RETENTION_MILLIS < context.clusterTimeMillis) {
                 Commit commit = team.commits.remove();
                 team.committedBytes -= estimateBytes(commit.request(), commit.ticket());
-                commit.request().keys().forEach(commitsByKey::remove);
-                if (commit.ticket() != null) {
-                    committedTicketsById.remove(commit.ticket().ticketId());
-                }
+                unindexCommit(commit);
             }
+        }
+    }
+
+    /**
+     * Forgets the entries of a dropped team. The commits of named users stay, outside every team's limit, because such a
+     * user may still repeat one. The user that exists without {@code CREATE USER} has ended with the team of its name.
+     */
+    void detachTeam(String name) {
+        TeamRequests team = requestsByTeam.remove(name);
+        if (team == null) {
+            return;
+        }
+        team.submissions.forEach(submission -> finishedSubmissionsByKey.remove(submission.key()));
+        for (Commit commit : team.commits) {
+            unindexCommit(commit);
+            RequestRecord request = commit.request();
+            RequestKey key = request.keys().getFirst();
+            if (key.userId() != 0 || !key.userName().equals(name)) {
+                addCommit(new Commit(
+                        new RequestRecord(NO_TEAM, request.keys(), request.statements()),
+                        commit.clusterTimeMillis(),
+                        commit.ticket() == null ? null : commit.ticket().toPrivileged()));
+            }
+        }
+    }
+
+    private void unindexCommit(Commit commit) {
+        commit.request().keys().forEach(commitsByKey::remove);
+        if (commit.ticket() != null) {
+            committedTicketsById.remove(commit.ticket().ticketId());
         }
     }
 

@@ -13,6 +13,7 @@ import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketBlock;
 import gangway.control.ticket.TicketState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -105,13 +106,29 @@ public final class TicketHistory {
         for (Map.Entry<Long, Supplier<TicketBlock>> entry :
                 blocksByPosition.reversed().entrySet()) {
             if (Longs.contains(entry.getValue().get().ticketIds(), replacement.ticketId())) {
-                entry.setValue(Suppliers.ofInstance(
-                        TicketBlock.encodeTickets(entry.getValue().get().decodeTickets(true).stream()
-                                .map(replacer)
-                                .toList())));
+                rewriteBlock(entry, replacer);
                 return;
             }
         }
+    }
+
+    /** Makes the retained tickets of {@code team} visible to administrators only. */
+    void restrictTickets(String team) {
+        UnaryOperator<Ticket> replacer = ticket -> ticket.team().equals(team) ? ticket.toPrivileged() : ticket;
+        newestTickets.replaceAll(replacer);
+        for (Map.Entry<Long, Supplier<TicketBlock>> entry : blocksByPosition.entrySet()) {
+            TicketBlock block = entry.getValue().get();
+            if (Arrays.stream(TicketState.values()).anyMatch(state -> block.mayContain(team, state))) {
+                rewriteBlock(entry, replacer);
+            }
+        }
+    }
+
+    private static void rewriteBlock(Map.Entry<Long, Supplier<TicketBlock>> entry, UnaryOperator<Ticket> replacer) {
+        entry.setValue(
+                Suppliers.ofInstance(TicketBlock.encodeTickets(entry.getValue().get().decodeTickets(true).stream()
+                        .map(replacer)
+                        .toList())));
     }
 
     /** Returns the cursor of the first page. A page has the tickets below a position, newest first. */

@@ -88,6 +88,10 @@ final class UsageLedger {
         countersByTeam.keySet().retainAll(teams);
     }
 
+    void removeTeam(String team) {
+        countersByTeam.remove(team);
+    }
+
     TeamUsage getUsage(String team) {
         Counters counters = countersByTeam.get(team);
         return counters == null ? TeamUsage.ZERO : counters.toUsage();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount the width of the latest resource vector
  * @param reservedThreads the sum of the latest resource vector
  * @param writtenRowCount the result of a write that has stored its files, which outlives its coordinator
- * @param isPrivileged whether the statement has an administrator's privileges
+ * @param isPrivileged whether only administrators may see the statement, because it has an administrator's privileges or
+ *     a later team has the name of its team
  */
 public record Ticket(
         long ticketId,
@@ -45,6 +46,14 @@ public record Ticket(
         RunTime runTime) {
 
     public Ticket withCpuMillis(long newCpuMillis) {
+        return copyTicket(newCpuMillis, isPrivileged);
+    }
+
+    public Ticket toPrivileged() {
+        return copyTicket(cpuMillis, true);
+    }
+
+    private Ticket copyTicket(long newCpuMillis, boolean newIsPrivileged) {
         return new Ticket(
                 ticketId,
                 team,
@@ -68,7 +77,7 @@ public record Ticket(
                 newCpuMillis,
                 error,
                 writtenRowCount,
-                isPrivileged,
+                newIsPrivileged,
                 runTime);
     }
 }

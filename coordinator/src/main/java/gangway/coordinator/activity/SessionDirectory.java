@@ -219,7 +219,8 @@ public final class SessionDirectory {
                 session.getProcessId(),
                 identity.userName(),
                 identity.team(),
-                identity.isAdministrator(),
+                // The team of a former member may have been dropped, and its name reused.
+                identity.isAdministrator() || !session.isLatestTeamCurrent(),
                 session.getSettings().getValue(Setting.APPLICATION_NAME),
                 registration.connectedAtMicros(),
                 statement.transactionTimeMicros(),

@@ -34,7 +34,10 @@ public final class AdministrationStatements {
 
     /** Returns the command tag. */
     public String executeStatement(AdministrationStatement statement) {
-        session.synchronizeCatalog();
+        return session.executeOnFixedCatalog(() -> dispatchStatement(statement));
+    }
+
+    private String dispatchStatement(AdministrationStatement statement) {
         CatalogView view = session.getCatalogView();
         Catalog catalog = view.getCatalog();
         UserChanges users =

@@ -261,6 +261,8 @@ public final class ControlPlane {
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }
+            case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) ->
+                pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
             case CoordinatorEffect.SnapshotsLost() -> {
                 pinsByRequestId.values().forEach(SnapshotPin::markEnded);
                 pinsByRequestId.clear();
@@ -271,6 +273,10 @@ public final class ControlPlane {
                 CompletableFuture<Catalog> future = requireNonNull(pendingRequests.remove(completed.requestId()));
                 SqlError error = completed.error();
                 Catalog catalogAtRequest = catalog;
+                SnapshotPin pin = pinsByRequestId.get(completed.requestId());
+                if (pin != null) {
+                    pin.startTracking(catalogAtRequest);
+                }
                 completions.add(
                         error == null
                                 ? () -> future.complete(catalogAtRequest)

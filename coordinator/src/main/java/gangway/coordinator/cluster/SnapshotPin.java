@@ -3,7 +3,10 @@ package gangway.coordinator.cluster;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.protocol.Command;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,7 @@ public final class SnapshotPin implements AutoCloseable {
     private final ControlPlane controlPlane;
     private final long requestId;
     private volatile @Nullable SqlError endCause;
+    private volatile @Nullable SnapshotAttributes attributes;
 
     SnapshotPin(ControlPlane controlPlane, long requestId) {
         this.controlPlane = controlPlane;
@@ -30,6 +34,22 @@ public final class SnapshotPin implements AutoCloseable {
         SqlError cause = endCause;
         if (cause != null) {
             throw new SqlException(cause);
+        }
+    }
+
+    /** Returns the latest privileges on the objects of the pinned version, or null if the pin never had that version. */
+    public @Nullable SnapshotAttributes findAttributes() {
+        return attributes;
+    }
+
+    void startTracking(Catalog pinnedCatalog) {
+        attributes = new SnapshotAttributes(pinnedCatalog);
+    }
+
+    void trackChanges(List<CatalogChange> changes) {
+        SnapshotAttributes tracked = attributes;
+        if (tracked != null) {
+            tracked.applyChanges(changes);
         }
     }
 

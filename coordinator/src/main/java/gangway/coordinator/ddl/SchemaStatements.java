@@ -43,7 +43,11 @@ public final class SchemaStatements {
     public String executeStatement(
             SchemaStatement statement, List<DataType> parameterTypes, List<@Nullable Object> parameters) {
         transaction.requireWritable("a schema change");
-        session.synchronizeCatalog();
+        return session.executeOnFixedCatalog(() -> dispatchStatement(statement, parameterTypes, parameters));
+    }
+
+    private String dispatchStatement(
+            SchemaStatement statement, List<DataType> parameterTypes, List<@Nullable Object> parameters) {
         RelationCreator creator = new RelationCreator(session, queries);
         return switch (statement) {
             case SchemaStatement.CreateTable create -> creator.createTable(create);

@@ -150,6 +150,18 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
+    /** Throws if the statement may not run. */
+    private boolean isAnalysisCurrent(Catalog committedCatalog) {
+        try {
+            return specification.authorization().checkStatement(specification.applyTransaction(committedCatalog));
+        } catch (SqlException exception) {
+            if (needsNewAnalysis(exception.getError())) {
+                return false;
+            }
+            throw exception;
+        }
+    }
+
     private void analyzeAgain(Catalog committedCatalog) {
         specification = specification.reanalysis() != null
                 ? specification.reanalysis().apply(specification.applyTransaction(committedCatalog))
@@ -236,7 +248,7 @@ final class QueryExecution implements Attempt.Listener {
         retries.onGranted(grant);
         attemptStartNanos = System.nanoTime();
         try {
-            if (!specification.authorization().checkStatement(specification.applyTransaction(committedCatalog))) {
+            if (!isAnalysisCurrent(committedCatalog)) {
                 analyzeAgain(committedCatalog);
             }
             if (specification.work() instanceof QuerySpecification.LocalWork work) {

@@ -23,6 +23,7 @@ import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.security.StatementAuditLog;
+import gangway.coordinator.state.Preconditions;
 import gangway.coordinator.system.ClusterReader;
 import gangway.sql.syntax.Option;
 import java.io.IOException;
@@ -115,9 +116,14 @@ final class ConsoleResource {
             throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be an administrator to alter a team");
         }
         String name = Requests.requireParameter(exchange, "team").text();
+        Catalog before = controlPlane.getCatalog();
+        List<CatalogChange> changes = new ArrayList<>(
+                new Preconditions(new AccessControl(identity, before, !authenticator.isPasswordRequired()), before)
+                        .toList());
         JsonNode fields = Requests.readJson(exchange.getRequestBody());
         StatementAuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
-        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(parseTeamChanges(name, fields), List.of());
+        changes.addAll(parseTeamChanges(name, fields));
+        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(changes, List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.
         Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());

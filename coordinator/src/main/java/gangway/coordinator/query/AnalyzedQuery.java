@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
 import gangway.planner.PreparedQuery;
@@ -36,9 +38,14 @@ public record AnalyzedQuery(
         prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
         if (target != null) {
-            target.actions()
-                    .forEach(action ->
-                            view.getAccess().requirePrivilege(target.table(), Privilege.valueOf(action.name())));
+            listWritePrivileges().forEach(privilege -> view.getAccess().requirePrivilege(target.table(), privilege));
         }
+    }
+
+    /** Returns the privileges that a write needs on its table. */
+    public List<Privilege> listWritePrivileges() {
+        return requireNonNull(prepared.findWriteTarget()).actions().stream()
+                .map(action -> Privilege.valueOf(action.name()))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
+import gangway.control.catalog.Privilege;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
@@ -9,6 +10,7 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +84,7 @@ final class CopyBuffer implements AutoCloseable {
                 return firstRows.getRowCount() == 0 ? 0 : tickets.insertRows(sql, table, firstRows.build());
             }
             write.input().finishInput();
-            return tickets.awaitWrite(write.handle());
+            return tickets.awaitWrite(write.handle(), List.of(Privilege.INSERT));
         }
     }
 

@@ -125,7 +125,7 @@ public final class ExplainStatement {
         try (QueryHandle handle = submitted.handle()) {
             long rowCount = target == null
                     ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
-                    : tickets.awaitWrite(handle);
+                    : tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
             QueryStatistics statistics = requireNonNull(handle.getStatistics());
             return ImmutableList.<String>builder()
                     .addAll(submitted

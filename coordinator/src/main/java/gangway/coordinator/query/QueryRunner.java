@@ -195,7 +195,7 @@ public final class QueryRunner {
         if (localPlan == null) {
             insertBuffer.flushRows();
             try (QueryHandle handle = tickets.submitQuery(invocation).handle()) {
-                return tickets.awaitWrite(handle);
+                return tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
             }
         }
         Batch rows = invocation.runLocalPlan(localPlan);

@@ -147,15 +147,15 @@ final class TicketClient {
     /** Stores {@code rows} under one ticket and adds them to the transaction. */
     long insertRows(String sql, TableDefinition table, Batch rows) {
         try (QueryHandle handle = submitInput(sql, table, createInsertWork(table, rows, session.getSettings()))) {
-            return awaitWrite(handle);
+            return awaitWrite(handle, List.of(Privilege.INSERT));
         }
     }
 
     /** Waits until the write is stored, adds it to the transaction and returns its row count. */
-    long awaitWrite(QueryHandle handle) {
+    long awaitWrite(QueryHandle handle, List<Privilege> privileges) {
         WriteResult result = handle.awaitWrite(this::sendQueueNotice);
         session.getTransaction().recordRead(handle.getReadSet());
-        session.getTransaction().addWrite(Blocking.awaitFuture(handle.getTicketId()), result);
+        session.getTransaction().addWrite(Blocking.awaitFuture(handle.getTicketId()), result, privileges);
         return result.rowCount();
     }
 

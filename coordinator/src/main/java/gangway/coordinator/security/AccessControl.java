@@ -7,6 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.plan.catalog.Relation;
@@ -20,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * What one identity may do in one version of the catalog. Teams own objects and receive privileges.
  *
  * @param isLocalCluster whether every team may read and create tables in schema {@code public}
- *
- * @param latestCatalog decides for the objects that it still has, so that a snapshot preserves no revoked privilege
+ * @param snapshotAttributes if {@code catalog} is a snapshot, these decide for its objects, so that it preserves no revoked
+ *     privilege
  */
-public record AccessControl(Identity identity, Catalog catalog, Catalog latestCatalog, boolean isLocalCluster) {
+public record AccessControl(
+        Identity identity, Catalog catalog, @Nullable SnapshotAttributes snapshotAttributes, boolean isLocalCluster) {
     public AccessControl(Identity identity, Catalog catalog, boolean isLocalCluster) {
-        this(identity, catalog, catalog, isLocalCluster);
+        this(identity, catalog, null, isLocalCluster);
     }
 
     private static final String PUBLIC_SCHEMA = "public";
@@ -131,7 +133,7 @@ public record AccessControl(Identity identity, Catalog catalog, Catalog latestCa
             return;
         }
         AccessControl ownerAccess =
-                new AccessControl(new Identity(owner, 0, owner, false), catalog, latestCatalog, isLocalCluster);
+                new AccessControl(new Identity(owner, 0, owner, false), catalog, snapshotAttributes, isLocalCluster);
         for (var name : view.dependencies()) {
             Relation dependency = catalog.findRelation(name);
             if (dependency != null) {
@@ -143,8 +145,13 @@ public record AccessControl(Identity identity, Catalog catalog, Catalog latestCa
         }
     }
 
-    private boolean isOpenSchema(String schema) {
-        return isLocalCluster && schema.equals(PUBLIC_SCHEMA);
+    /** Returns the schema in which every team may read and create tables without a grant, if there is one. */
+    public @Nullable String findOpenSchema() {
+        return isLocalCluster ? PUBLIC_SCHEMA : null;
+    }
+
+    public boolean isOpenSchema(String schema) {
+        return schema.equals(findOpenSchema());
     }
 
     private boolean isGranted(ObjectAttributes attributes, Privilege privilege) {
@@ -153,15 +160,14 @@ public record AccessControl(Identity identity, Catalog catalog, Catalog latestCa
 
     private ObjectAttributes getAttributes(Relation relation) {
         long relationId = requireNonNull(catalog.relationIds().get(relation.name()));
-        boolean stillExists = latestCatalog.tables().containsKey(relationId)
-                || latestCatalog.views().containsKey(relationId);
-        return (stillExists ? latestCatalog : catalog).getRelationAttributes(relationId);
+        ObjectAttributes latest =
+                snapshotAttributes == null ? null : snapshotAttributes.findRelationAttributes(relationId);
+        return latest != null ? latest : catalog.getRelationAttributes(relationId);
     }
 
     private @Nullable ObjectAttributes findSchemaAttributes(String schema) {
-        return (latestCatalog.hasSchema(schema) ? latestCatalog : catalog)
-                .schemas()
-                .get(schema);
+        ObjectAttributes latest = snapshotAttributes == null ? null : snapshotAttributes.findSchemaAttributes(schema);
+        return latest != null ? latest : catalog.schemas().get(schema);
     }
 
     private static String describeRelation(Relation relation) {

@@ -117,10 +117,16 @@ public final class SessionManager {
             }
             QueryInvocation invocation = queries.bindQuery(query, request.parameterValues());
             PreparedQuery prepared = invocation.query().prepared();
+            PreparedQuery.WriteTarget target = prepared.findWriteTarget();
+            if (target != null) {
+                session.getTransaction()
+                        .requireWritePrivileges(
+                                target.table().id(), invocation.query().listWritePrivileges());
+            }
             return createSpecification(
                     request,
                     session,
-                    prepared.findWriteTarget() != null,
+                    target != null,
                     prepared.getColumns(),
                     invocation.createDetachedWork(settings),
                     catalog -> checkQuery(

@@ -8,7 +8,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.coordinator.security.AccessControl;
-import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.expression.SessionValues;
 import java.time.Instant;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's user, settings, transaction and current statement. */
@@ -61,7 +61,12 @@ public final class SessionState {
         latestIdentity = identity;
         memory =
                 new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
-        transaction = new Transaction(services.getControlPlane(), cancellation, memory, settings);
+        transaction = new Transaction(
+                services.getControlPlane(),
+                cancellation,
+                memory,
+                settings,
+                catalog -> createAccess(latestIdentity, catalog));
         requestIds = new RequestIds(this, settings.getValue(Setting.REQUEST_ID));
         checkRole(settings);
     }
@@ -114,17 +119,45 @@ public final class SessionState {
 
     /** Returns {@code catalog} as the session's user sees it with {@code settings}. Thread-safe. */
     public CatalogView createCatalogView(Catalog catalog, Settings settings) {
-        Authenticator authenticator = services.authenticator();
-        Identity identity = authenticator.getIdentity(catalog, login, settings.findRole());
-        return new CatalogView(
-                new AccessControl(
-                        identity,
-                        catalog,
-                        transaction.hasSnapshot() ? services.getControlPlane().getCatalog() : catalog,
-                        !authenticator.isPasswordRequired()),
-                services.virtualTables(),
-                temporarySchema,
-                settings);
+        Identity identity = services.authenticator().getIdentity(catalog, login, settings.findRole());
+        return new CatalogView(createAccess(identity, catalog), services.virtualTables(), temporarySchema, settings);
+    }
+
+    private AccessControl createAccess(Identity identity, Catalog catalog) {
+        return new AccessControl(
+                identity,
+                catalog,
+                transaction.findSnapshotAttributes(),
+                !services.authenticator().isPasswordRequired());
+    }
+
+    /** Returns whether the user still exists and acts for the team of its latest statement. Thread-safe. */
+    public boolean isLatestTeamCurrent() {
+        try {
+            return services.authenticator()
+                    .getIdentity(
+                            services.getControlPlane().getCatalog(),
+                            login,
+                            getSettings().findRole())
+                    .team()
+                    .equals(latestIdentity.team());
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Runs a statement that changes the catalog on one synchronized version, so that the preconditions of its changes
+     * describe the version on which it decided. A further {@link #synchronizeCatalog} releases that version.
+     */
+    public String executeOnFixedCatalog(Supplier<String> statement) {
+        synchronizeCatalog();
+        transaction.setFixedReplica(services.getControlPlane().getCatalog());
+        try {
+            return statement.get();
+        } finally {
+            transaction.setFixedReplica(null);
+        }
     }
 
     /** Takes the snapshot of a {@code REPEATABLE READ} transaction, unless it has one. */
@@ -134,6 +167,7 @@ public final class SessionState {
 
     /** Waits until the catalog replica includes every commit that preceded this call. */
     public void synchronizeCatalog() {
+        transaction.setFixedReplica(null);
         reportMissingLeader();
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
     }

@@ -1,6 +1,7 @@
 package gangway.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -10,6 +11,8 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogOverlay;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.ticket.RequestRecord;
@@ -18,14 +21,20 @@ import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
+import gangway.coordinator.security.AccessControl;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +72,11 @@ public final class Transaction {
     private final Cancellation cancellation;
     private final SessionMemory.Allocation allocation;
     private final SessionMemory.Allocation settingsAllocation;
+    private final Function<Catalog, AccessControl> accessFactory;
     private final List<CatalogChange> changes = new ArrayList<>();
+    /** The index in {@link #changes} of each precondition, which need not be repeated. */
+    private final SequencedMap<CatalogChange.Precondition, Integer> preconditionIndexes = new LinkedHashMap<>();
+
     private final List<Write> writes = new ArrayList<>();
     private final Set<Long> tableIdsToDrop = new HashSet<>();
     private final TableGuards guards = new TableGuards();
@@ -83,8 +96,15 @@ public final class Transaction {
     private boolean hasAccessedData;
     private volatile @Nullable TransactionSnapshot snapshot;
     private long overlayReplicaVersion;
+    private volatile @Nullable Catalog fixedReplica;
 
-    Transaction(ControlPlane controlPlane, Cancellation cancellation, SessionMemory memory, Settings settings) {
+    Transaction(
+            ControlPlane controlPlane,
+            Cancellation cancellation,
+            SessionMemory memory,
+            Settings settings,
+            Function<Catalog, AccessControl> accessFactory) {
+        this.accessFactory = accessFactory;
         allocation = memory.openAllocation();
         settingsAllocation = memory.openAllocation();
         this.controlPlane = controlPlane;
@@ -160,7 +180,28 @@ public final class Transaction {
                 getChanges(),
                 snapshot == null ? null : snapshot.pin(),
                 () -> controlPlane.getOpenWriteTicketIds().containsAll(ticketIds),
-                catalogOverlay::applyChanges);
+                snapshot == null ? catalogOverlay::applyChanges : createSnapshotOverlay(catalogOverlay));
+    }
+
+    /** A snapshot may lack a privilege that was granted after it, so only the latest version can tell if one is lost. */
+    private static BiFunction<Catalog, List<CatalogChange>, Catalog> createSnapshotOverlay(CatalogOverlay overlay) {
+        return (base, changes) -> overlay.applyChanges(
+                base,
+                changes.stream()
+                        .filter(change -> !(change instanceof CatalogChange.PrivilegePrecondition))
+                        .toList());
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    SnapshotAttributes findSnapshotAttributes() {
+        TransactionSnapshot current = snapshot;
+        return current == null ? null : current.pin().findAttributes();
+    }
+
+    /** Makes {@link #getCatalog} use {@code replica} instead of the latest version, unless it is null. */
+    void setFixedReplica(@Nullable Catalog replica) {
+        fixedReplica = replica;
     }
 
     public boolean hasSnapshot() {
@@ -190,14 +231,14 @@ public final class Transaction {
 
     /** Returns the catalog replica with this transaction's changes. */
     public Catalog getCatalog() {
-        Catalog replica = controlPlane.getCatalog();
+        Catalog replica = requireNonNullElseGet(fixedReplica, controlPlane::getCatalog);
         if (snapshot != null) {
             snapshot.pin().checkHeld();
         }
         if (overlay == null || overlayReplicaVersion != replica.version()) {
             TransactionView view = captureView();
             overlayBase = view.selectBase(replica);
-            overlay = catalogOverlay.applyChanges(overlayBase, view.changes());
+            overlay = view.overlay().apply(overlayBase, view.changes());
             overlayReplicaVersion = replica.version();
         }
         return overlay;
@@ -210,12 +251,31 @@ public final class Transaction {
         Catalog before = overlay != null ? overlay : getCatalog();
         overlay = before.applyChanges(List.of(change));
         guards.recordChange(change, requireNonNull(overlayBase), before);
+        addPreconditions(new Preconditions(accessFactory.apply(before), overlayBase).addChange(change));
         changes.add(change);
         definitionBytes += addedBytes;
     }
 
-    /** Adds the files of a succeeded write, whose ticket ends with the transaction. */
-    public void addWrite(long ticketId, WriteResult result) {
+    /** Makes the commit fail unless the session's user then still has {@code privileges} on the table that it writes. */
+    public void requireWritePrivileges(long tableId, Collection<Privilege> privileges) {
+        Catalog committed = overlayBase != null ? overlayBase : controlPlane.getCatalog();
+        addPreconditions(new Preconditions(accessFactory.apply(overlay != null ? overlay : committed), committed)
+                .addPrivileges(tableId, privileges));
+    }
+
+    private void addPreconditions(Preconditions preconditions) {
+        for (CatalogChange.Precondition precondition : preconditions.toList()) {
+            if (preconditionIndexes.putIfAbsent(precondition, changes.size()) == null) {
+                changes.add(precondition);
+            }
+        }
+    }
+
+    /** Adds the files of a succeeded write, whose ticket ends with the transaction. It needed {@code privileges}. */
+    public void addWrite(long ticketId, WriteResult result, Collection<Privilege> privileges) {
+        for (CatalogChange.AppendWrite write : Iterables.filter(result.changes(), CatalogChange.AppendWrite.class)) {
+            requireWritePrivileges(write.tableId(), privileges);
+        }
         result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
         // All changes are applied as one commit, in which a write does not conflict with earlier ones.
         changes.addAll(result.changes());
@@ -377,6 +437,9 @@ public final class Transaction {
             truncateWrites(savepoint.writeCount());
         }
         truncateList(changes, savepoint.changeCount());
+        while (!preconditionIndexes.isEmpty() && preconditionIndexes.lastEntry().getValue() >= changes.size()) {
+            preconditionIndexes.pollLastEntry();
+        }
         guards.truncateGuards(savepoint.guardCount());
         settings = savepoint.settings();
         definitionBytes = savepoint.definitionBytes();
@@ -385,6 +448,7 @@ public final class Transaction {
 
     private void startNextTransaction() {
         changes.clear();
+        preconditionIndexes.clear();
         tableIdsToDrop.clear();
         forgetReads();
         savepoints.clear();

@@ -156,6 +156,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
             case CoordinatorEffect.SnapshotsLost _, CoordinatorEffect.TicketRevoked _ -> {}
             case CoordinatorEffect.CatalogUpdated _,
+                    CoordinatorEffect.ChangesCommitted _,
                     CoordinatorEffect.HealthUpdated _,
                     CoordinatorEffect.DrainStarted _,
                     CoordinatorEffect.TicketQueued _ -> {}

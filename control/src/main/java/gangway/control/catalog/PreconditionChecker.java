@@ -1,0 +1,137 @@
+package gangway.control.catalog;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a {@link CatalogChange.Precondition} against the state that the earlier changes of its transaction produce. */
+final class PreconditionChecker {
+    private final CatalogDraft draft;
+
+    PreconditionChecker(CatalogDraft draft) {
+        this.draft = draft;
+    }
+
+    void checkPrecondition(CatalogChange.Precondition precondition) {
+        switch (precondition) {
+            case CatalogChange.RequireLogin login -> {
+                if (!isLoginValid(login)) {
+                    throw WriteValidator.createConflict("change of user " + login.userName());
+                }
+            }
+            case CatalogChange.RequireUser required -> {
+                if (!Objects.equals(draft.users.get(required.name()), required.user())) {
+                    throw WriteValidator.createConflict("change of user " + required.name());
+                }
+            }
+            case CatalogChange.RequireTeam(String name, long creationVersion) -> {
+                Team team = draft.teams.get(name);
+                if (team == null || team.creationVersion() != creationVersion) {
+                    throw WriteValidator.createConflict("drop of team " + name);
+                }
+            }
+            case CatalogChange.RequireSchemaCreation(String teamName, String schema) -> {
+                Team team = draft.teams.get(teamName);
+                if (team == null || !team.canCreateSchemas() || draft.teams.get(schema) != null) {
+                    throw WriteValidator.createConflict("loss of the privilege to create schema " + schema);
+                }
+            }
+            case CatalogChange.RequireSchemaOwner(String name, String owner) -> {
+                ObjectAttributes schema = draft.schemas.get(name);
+                if (schema == null || !schema.owner().equals(owner)) {
+                    throw WriteValidator.createConflict("drop, renaming or change of owner of schema " + name);
+                }
+            }
+            case CatalogChange.RequireRelationOwner(long relationId, String owner) -> {
+                if (!getAttributes(relationId).owner().equals(owner)) {
+                    throw WriteValidator.createConflict("change of owner of " + getName(relationId));
+                }
+            }
+            case CatalogChange.RequireDefinition(long relationId, long definitionHash) -> {
+                QualifiedName name = getName(relationId);
+                if (hashDefinition(relationId) != definitionHash) {
+                    throw WriteValidator.createConflict("change of the definition of " + name);
+                }
+            }
+            case CatalogChange.RequireDependentViews required -> {
+                QualifiedName name = getName(required.relationId());
+                for (View view : draft.findDependentViews(name)) {
+                    if (!required.definitionHashes()
+                            .contains(hashDefinition(view.definition().id()))) {
+                        throw WriteValidator.createConflict("creation or change of a view that depends on " + name);
+                    }
+                }
+            }
+            case CatalogChange.RequireSchemaPrivilege(String team, String schema, Privilege privilege) ->
+                checkPrivilege(draft.schemas.get(schema), team, privilege, "schema " + schema);
+            case CatalogChange.RequireRelationPrivilege required -> {
+                QualifiedName name = getName(required.relationId());
+                checkPrivilege(getAttributes(required.relationId()), required.team(), required.privilege(), name);
+                if (!name.schema().equals(required.openSchema())) {
+                    checkPrecondition(
+                            new CatalogChange.RequireSchemaPrivilege(required.team(), name.schema(), Privilege.USAGE));
+                }
+            }
+        }
+    }
+
+    private boolean isLoginValid(CatalogChange.RequireLogin login) {
+        User user = draft.users.get(login.userName());
+        if (user == null) {
+            return !login.isStored();
+        }
+        boolean needsAdministrator = login.isAdministrator() || User.ADMINISTRATOR_NAME.equals(login.team());
+        return user.id() == login.userId()
+                && (login.team() == null
+                        || user.isAdministrator()
+                        || (!needsAdministrator && user.teams().contains(login.team())));
+    }
+
+    private static void checkPrivilege(
+            @Nullable ObjectAttributes attributes, String team, Privilege privilege, Object objectName) {
+        if (attributes == null || !attributes.hasPrivilege(team, privilege)) {
+            throw WriteValidator.createConflict(
+                    "revocation of %s on %s from team %s".formatted(privilege, objectName, team));
+        }
+    }
+
+    private QualifiedName getName(long relationId) {
+        View view = draft.views.get(relationId);
+        return view != null
+                ? view.definition().name()
+                : draft.requireTable(relationId).definition().name();
+    }
+
+    private ObjectAttributes getAttributes(long relationId) {
+        View view = draft.views.get(relationId);
+        return view != null ? view.attributes() : draft.requireTable(relationId).attributes();
+    }
+
+    long hashDefinition(long relationId) {
+        View view = draft.views.get(relationId);
+        return view != null
+                ? hashView(view.definition())
+                : draft.requireTable(relationId).definition().schemaVersion();
+    }
+
+    /** Identifies dependencies by id, so that renaming one leaves the hash unchanged. The hash is part of the log format. */
+    private long hashView(ViewDefinition view) {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putLong(view.id());
+        putText(hasher, view.name().schema());
+        putText(hasher, view.name().name());
+        putText(hasher, view.querySql());
+        view.columns().forEach(column -> putText(hasher, column.name()));
+        view.dependencies()
+                .forEach(name -> hasher.putLong(draft.relationIds.asMap().getOrDefault(name, 0L)));
+        view.originalColumnNames()
+                .forEach(names -> names.forEach((columnId, name) -> putText(hasher.putInt(columnId), name)));
+        return hasher.hash().asLong();
+    }
+
+    private static void putText(Hasher hasher, String text) {
+        hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+}

@@ -1,0 +1,285 @@
+package gangway.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogChange.Precondition;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.User;
+import gangway.control.catalog.View;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.DefaultPrivileges;
+import gangway.coordinator.security.Identity;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Derives what must still hold at the commit for one change to mean what its statement meant, and for its user to be
+ * allowed to make it. {@link TableGuards} adds the conditions on the rows and definitions of changed tables.
+ */
+public final class Preconditions {
+    private final AccessControl access;
+    private final Identity identity;
+    private final Catalog catalog;
+    private final Catalog committed;
+    private final List<Precondition> preconditions = new ArrayList<>();
+    private boolean needsTeam = true;
+
+    /**
+     * Creates an object for one change.
+     *
+     * @param access has the catalog that the statement saw
+     * @param committed that catalog without the transaction's changes. No other transaction can change what it lacks.
+     */
+    public Preconditions(AccessControl access, Catalog committed) {
+        this.access = access;
+        this.committed = committed;
+        identity = access.identity();
+        catalog = access.catalog();
+    }
+
+    /** Returns the conditions on the transaction's user, and those that were added. */
+    public List<Precondition> toList() {
+        if (needsTeam) {
+            requireTeam(identity.team());
+        }
+        return ImmutableList.<Precondition>builder()
+                .add(new CatalogChange.RequireLogin(
+                        identity.userName(),
+                        identity.userId(),
+                        identity.userId() != 0 || catalog.users().containsKey(identity.userName()),
+                        needsTeam ? identity.team() : null,
+                        needsTeam && identity.isAdministrator()))
+                .addAll(preconditions)
+                .build();
+    }
+
+    /** The switch has no default, so that a new kind of change does not compile until its conditions are stated. */
+    Preconditions addChange(CatalogChange change) {
+        switch (change) {
+            case CatalogChange.CreateSchema(String name, String owner) -> {
+                requireSchemaCreation(name);
+                requireTeam(owner);
+            }
+            case CatalogChange.RenameSchema(String name, String newName) -> {
+                requireSchemaOwner(name);
+                requireSchemaCreation(newName);
+            }
+            case CatalogChange.DropSchema(String name) -> requireSchemaOwner(name);
+            case CatalogChange.AlterSchemaAttributes(String name, AttributeChange attributeChange) -> {
+                requireSchemaOwner(name);
+                requireNamedTeam(attributeChange);
+            }
+            case CatalogChange.CreateTable create ->
+                requireCreation(create.definition().name().schema(), create.owner());
+            case CatalogChange.AlterTable(TableDefinition table) -> {
+                TableDefinition old = catalog.getTable(table.id()).definition();
+                requireAlteration(table.id(), old.name(), table.name());
+                // An added column counts, because the conversion of a column starts with one.
+                if (!indexColumnTypes(old).equals(indexColumnTypes(table))) {
+                    requireDependentViews(table.id(), old.name());
+                }
+            }
+            case CatalogChange.CreateView(ViewDefinition view, String owner) -> {
+                requireCreation(view.name().schema(), owner);
+                requireDependencies(view);
+            }
+            case CatalogChange.AlterView(ViewDefinition view) -> {
+                requireAlteration(view.id(), getName(view.id()), view.name());
+                requireDefinition(view.id());
+                requireDependencies(view);
+                requireInnerViews(view, new HashSet<>());
+            }
+            case CatalogChange.DropRelation(long relationId) -> {
+                requireRelationOwner(relationId);
+                if (catalog.views().containsKey(relationId)) {
+                    requireDefinition(relationId);
+                }
+                requireDependentViews(relationId, getName(relationId));
+            }
+            case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange attributeChange) -> {
+                requireRelationOwner(relationId);
+                requireNamedTeam(attributeChange);
+            }
+            case CatalogChange.TruncateTable(long tableId) -> addPrivileges(tableId, Set.of(Privilege.TRUNCATE));
+            case CatalogChange.SetStatistics analysis -> requireRelationOwner(analysis.tableId());
+            case CatalogChange.RequestRewrite rewrite -> requireRelationOwner(rewrite.tableId());
+            case CatalogChange.AlterTeam alter -> requireTeam(alter.name());
+            case CatalogChange.SetTeamPaused pause -> requireTeam(pause.name());
+            case CatalogChange.AllowSchemaCreation allow -> requireTeam(allow.team());
+            case CatalogChange.DropTeam(String name) -> requireTeam(name);
+            case CatalogChange.CreateUser(User user) -> requireUserAndTeams(user);
+            case CatalogChange.AlterUser(User user) -> requireUserAndTeams(user);
+            case CatalogChange.SetUserSettings update -> requireUser(update.userName());
+            case CatalogChange.DropUser(String name) -> requireUser(name);
+            // It sets only the password of the transaction's own user, which needs no privilege.
+            case CatalogChange.SetPassword _ -> needsTeam = false;
+            // These depend on nothing that their statement saw.
+            case CatalogChange.CreateTeam _, CatalogChange.DrainWorker _, CatalogChange.DropWorker _ -> {}
+            case CatalogChange.AppendWrite _,
+                    CatalogChange.RequireUnchanged _,
+                    CatalogChange.TrimHistory _,
+                    CatalogChange.AssignShard _,
+                    CatalogChange.ReportFiles _,
+                    CatalogChange.RegisterWorker _,
+                    CatalogChange.SetWorkerAlive _,
+                    CatalogChange.CompleteDrain _,
+                    Precondition _ ->
+                throw new IllegalArgumentException("change must be one that a statement plans, got "
+                        + change.getClass().getSimpleName());
+        }
+        return this;
+    }
+
+    Preconditions addPrivileges(long relationId, Collection<Privilege> privileges) {
+        if (!identity.isAdministrator()) {
+            privileges.forEach(privilege -> preconditions.add(new CatalogChange.RequireRelationPrivilege(
+                    identity.team(), relationId, privilege, access.findOpenSchema())));
+        }
+        return this;
+    }
+
+    private void requireUserAndTeams(User user) {
+        requireUser(user.name());
+        user.teams().forEach(this::requireTeam);
+    }
+
+    private void requireUser(String name) {
+        preconditions.add(new CatalogChange.RequireUser(name, catalog.users().get(name)));
+    }
+
+    private void requireNamedTeam(AttributeChange change) {
+        switch (change) {
+            case AttributeChange.SetOwner(String owner) -> requireTeam(owner);
+            case AttributeChange.GrantPrivileges grant -> requireTeam(grant.grantee());
+            case AttributeChange.RevokePrivileges revocation -> requireTeam(revocation.grantee());
+            case AttributeChange.SetComment _ -> {}
+        }
+    }
+
+    /** Skips {@code PUBLIC}, and a team that the transaction has created. */
+    private void requireTeam(String name) {
+        Team team = catalog.teams().get(name);
+        Team committedTeam = committed.teams().get(name);
+        if (team != null && committedTeam != null && team.creationVersion() == committedTeam.creationVersion()) {
+            preconditions.add(new CatalogChange.RequireTeam(name, team.creationVersion()));
+        }
+    }
+
+    private void requireSchemaCreation(String name) {
+        if (!identity.isAdministrator()
+                && !access.isLocalCluster()
+                && !name.equals(identity.team())
+                && !CatalogView.isTemporarySchema(name)) {
+            preconditions.add(new CatalogChange.RequireSchemaCreation(identity.team(), name));
+        }
+    }
+
+    private void requireSchemaOwner(String name) {
+        preconditions.add(
+                new CatalogChange.RequireSchemaOwner(name, getSchema(name).owner()));
+    }
+
+    private void requireCreation(String schema, String owner) {
+        requireTeam(owner);
+        requireTargetSchema(schema);
+        if (getSchema(schema).owner().equals(owner)) {
+            DefaultPrivileges.filterGrants(getSchema(schema), DefaultPrivileges.TABLE_PRIVILEGES)
+                    .forEach((grantee, privileges) -> privileges.forEach(privilege ->
+                            preconditions.add(new CatalogChange.RequireSchemaPrivilege(grantee, schema, privilege))));
+        }
+    }
+
+    private void requireAlteration(long relationId, QualifiedName oldName, QualifiedName newName) {
+        requireRelationOwner(relationId);
+        if (!newName.equals(oldName)) {
+            requireTargetSchema(newName.schema());
+        }
+    }
+
+    private void requireTargetSchema(String schema) {
+        requireSchemaOwner(schema);
+        if (!identity.isAdministrator() && !access.isOpenSchema(schema) && !CatalogView.isTemporarySchema(schema)) {
+            preconditions.add(new CatalogChange.RequireSchemaPrivilege(identity.team(), schema, Privilege.CREATE));
+        }
+    }
+
+    private void requireDependencies(ViewDefinition view) {
+        for (QualifiedName name : view.dependencies()) {
+            // A virtual table has no id.
+            Long relationId = catalog.relationIds().get(name);
+            if (relationId != null) {
+                requireDefinition(relationId);
+                // Renaming a view needs no privilege on its dependencies.
+                if (!access.isOpenSchema(name.schema())
+                        && access.hasPrivilege(requireNonNull(catalog.findRelation(name)), Privilege.SELECT)) {
+                    addPrivileges(relationId, Set.of(Privilege.SELECT));
+                }
+            }
+        }
+    }
+
+    /** The statement found no cycle through the views that {@code view} reads, directly or indirectly. */
+    private void requireInnerViews(ViewDefinition view, Set<Long> visitedViewIds) {
+        for (QualifiedName name : view.dependencies()) {
+            if (catalog.findRelation(name) instanceof ViewDefinition inner && visitedViewIds.add(inner.id())) {
+                requireDefinition(inner.id());
+                requireInnerViews(inner, visitedViewIds);
+            }
+        }
+    }
+
+    private void requireRelationOwner(long relationId) {
+        if (committed.hasRelation(relationId)) {
+            preconditions.add(new CatalogChange.RequireRelationOwner(
+                    relationId, catalog.getRelationAttributes(relationId).owner()));
+        }
+    }
+
+    private void requireDefinition(long relationId) {
+        if (committed.hasRelation(relationId)) {
+            preconditions.add(new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId)));
+        }
+    }
+
+    private void requireDependentViews(long relationId, QualifiedName name) {
+        if (committed.hasRelation(relationId)) {
+            preconditions.add(new CatalogChange.RequireDependentViews(
+                    relationId,
+                    catalog.findDependentViews(name).stream()
+                            .map(view ->
+                                    catalog.hashDefinition(view.definition().id()))
+                            .collect(ImmutableSet.toImmutableSet())));
+        }
+    }
+
+    private ObjectAttributes getSchema(String name) {
+        return requireNonNull(catalog.schemas().get(name), "schema");
+    }
+
+    private QualifiedName getName(long relationId) {
+        View view = catalog.views().get(relationId);
+        return view != null
+                ? view.definition().name()
+                : catalog.getTable(relationId).definition().name();
+    }
+
+    private static Map<Integer, ?> indexColumnTypes(TableDefinition table) {
+        return Maps.transformValues(Maps.uniqueIndex(table.columns(), ColumnDefinition::id), ColumnDefinition::type);
+    }
+}
