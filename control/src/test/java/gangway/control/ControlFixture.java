@@ -220,6 +220,21 @@ final class ControlFixture {
                     controller.updatePlan(request.queryId(), Demand.fromVector(ResourceVector.of(threadsByWorker)))));
         }
 
+        /** Answers every outstanding request for a plan with a missing replica. */
+        void failPlans() {
+            List<CoordinatorEffect.PlanRequired> requests = listEffects(CoordinatorEffect.PlanRequired.class);
+            effects.removeAll(requests);
+            requests.forEach(request -> performEffects(
+                    controller.failPlan(request.queryId(), new SqlError(SqlState.IO_ERROR, "no replica"))));
+        }
+
+        void failPlansFor(long durationMillis) {
+            for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+                failPlans();
+                advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+            }
+        }
+
         ReadResult readState(ReadRequest request) {
             performEffects(controller.readState(controller.allocateId(), request));
             return getLast(CoordinatorEffect.ReadCompleted.class).result();

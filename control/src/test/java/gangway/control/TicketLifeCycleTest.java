@@ -301,7 +301,7 @@ final class TicketLifeCycleTest {
         cluster.advanceTime(Timeouts.WORKER_TIMEOUT_MILLIS + 200);
         first.releaseTicket(holder);
 
-        cluster.advanceTime(4 * Timeouts.PLAN_TIMEOUT_MILLIS);
+        first.failPlansFor(4 * Timeouts.PLAN_TIMEOUT_MILLIS);
 
         assertThat(cluster.getState(ticketId)).isEqualTo(QUEUED);
     }
@@ -326,7 +326,7 @@ final class TicketLifeCycleTest {
         first.releaseTicket(holder);
         assertThat(cluster.getTicket(head).queueStatus().blockedReason()).startsWith("planning:");
 
-        cluster.advanceTime(Timeouts.PLAN_TIMEOUT_MILLIS);
+        first.failPlansFor(Timeouts.PLAN_TIMEOUT_MILLIS + 1_000);
         assertThat(cluster.getTicket(head).error().state()).isEqualTo(SqlState.IO_ERROR);
         assertThat(cluster.getState(next)).isEqualTo(RUNNING);
     }

@@ -38,6 +38,7 @@ final class ManagerChannel {
     private int coordinatorId;
     private @Nullable String leaderAddress;
     private long leaderTerm = -1;
+    private long leaderHeardAtMillis;
     private long appliedCommandNumber;
     private long receivedEventNumber;
     private boolean hasEventGap;
@@ -92,6 +93,7 @@ final class ManagerChannel {
 
     /** Returns the events of {@code batch} that are next in order. */
     List<Event> receiveBatch(String sender, CoordinatorMessage.EventBatch batch, long nowMillis) {
+        leaderHeardAtMillis = nowMillis;
         clusterId = batch.clusterId();
         coordinatorId = batch.coordinatorId();
         while (appliedCommandNumber < batch.appliedCommandNumber()) {
@@ -136,6 +138,10 @@ final class ManagerChannel {
         } else if (!unacknowledgedCommands.isEmpty()) {
             resendAtMillis = Math.min(resendAtMillis, nowMillis + Timeouts.RESEND_TIMEOUT_MILLIS);
         }
+    }
+
+    boolean hasLeader(long nowMillis) {
+        return leaderAddress != null && nowMillis - leaderHeardAtMillis < MANAGER_TIMEOUT_MILLIS;
     }
 
     List<ManagerStatus> listManagers(long nowMillis) {

@@ -1,5 +1,10 @@
 package gangway.control.coordinator;
 
+import gangway.control.state.TicketRegistry;
+import gangway.control.protocol.Timeouts;
+import gangway.control.catalog.Worker;
+import com.google.common.primitives.Longs;
+import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +35,7 @@ final class QueryTracker {
 
     private static final class Query {
         final long queryId;
+        final boolean isDetached;
         /** Whether the ticket returns to this coordinator if it is still queued after a lease expiry. */
         final boolean isAttachedRead;
         /** The submission, until the manager has answered it. */
@@ -42,8 +48,15 @@ final class QueryTracker {
         /** The index of the grant that is held, or 0. */
         long grantIndex;
 
-        Query(long queryId, boolean isAttachedRead) {
+        /** The first retry since which every plan has lacked a replica, or {@code Long.MAX_VALUE}. */
+        long firstPlanRetryAtMillis = Long.MAX_VALUE;
+
+        /** Whether the current plan was requested after the timeout, so that its failure ends the ticket. */
+        boolean isLastPlan;
+
+        Query(long queryId, boolean isDetached, boolean isAttachedRead) {
             this.queryId = queryId;
+            this.isDetached = isDetached;
             this.isAttachedRead = isAttachedRead;
         }
     }
@@ -55,6 +68,14 @@ final class QueryTracker {
     private final Set<Query> queriesAwaitingReplica = new LinkedHashSet<>();
     private long nextPlanRetryAtMillis = Long.MIN_VALUE;
 
+    /** The latest times at which the plan timeouts of all queries, and of detached ones, were restarted. */
+    private long leaderlessAtMillis = Long.MIN_VALUE;
+
+    private long workersStartingAtMillis = Long.MIN_VALUE;
+
+    private List<Worker> workersAtLeaseStart = List.of();
+    private long restartedWorkerCount;
+
     QueryTracker(ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
         this.channel = channel;
         this.effects = effects;
@@ -65,7 +86,7 @@ final class QueryTracker {
     }
 
     void submitQuery(long queryId, QueryRequest request, Demand demand) {
-        Query query = new Query(queryId, !request.isDetached() && !request.isWrite());
+        Query query = new Query(queryId, request.isDetached(), !request.isDetached() && !request.isWrite());
         checkArgument(queriesById.putIfAbsent(queryId, query) == null, "queryId %s is in use", queryId);
         query.submission = new Command.SubmitTicket(queryId, request, demand);
         channel.sendCommand(query.submission);
@@ -74,6 +95,7 @@ final class QueryTracker {
     void updatePlan(long queryId, Demand demand) {
         Query query = queriesById.get(queryId);
         if (query != null) {
+            resetPlanTimeout(query);
             channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand));
         }
     }
@@ -83,11 +105,13 @@ final class QueryTracker {
         if (query == null || query.grantIndex != 0) {
             return;
         }
-        if (error.state() == SqlState.IO_ERROR) {
+        boolean lacksReplica = error.state() == SqlState.IO_ERROR;
+        if (lacksReplica && !query.isLastPlan) {
             queriesAwaitingReplica.add(query);
         } else {
-            channel.sendCommand(new Command.EndTicket(query.ticketId, error));
-            endQuery(query, new CoordinatorEffect.QueryEnded(queryId, error));
+            SqlError cause = lacksReplica ? Timeouts.PLAN_TIMEOUT_ERROR : error;
+            channel.sendCommand(new Command.EndTicket(query.ticketId, cause));
+            endQuery(query, new CoordinatorEffect.QueryEnded(queryId, cause));
         }
     }
 
@@ -145,7 +169,7 @@ final class QueryTracker {
     }
 
     void onAdopted(long queryId, long ticketId, QueryRequest request) {
-        Query query = new Query(queryId, false);
+        Query query = new Query(queryId, request.isDetached(), false);
         query.ticketId = ticketId;
         queriesById.put(queryId, query);
         queriesByTicketId.put(ticketId, query);
@@ -165,7 +189,7 @@ final class QueryTracker {
     void onGranted(Grant grant, Catalog catalog) {
         applyToOwned(grant.ticketId(), query -> {
             query.grantIndex = grant.grantIndex();
-            queriesAwaitingReplica.remove(query);
+            resetPlanTimeout(query);
             effects.accept(new CoordinatorEffect.TicketGranted(query.queryId, grant, catalog));
         });
     }
@@ -188,7 +212,9 @@ final class QueryTracker {
         }
     }
 
-    void onLeaseStarted(List<Long> returnedTicketIds) {
+    void onLeaseStarted(List<Long> returnedTicketIds, List<Worker> workers) {
+        workersAtLeaseStart = workers;
+        restartedWorkerCount = 0;
         Set<Long> returned = new HashSet<>(returnedTicketIds);
         for (Query query : List.copyOf(queriesById.values())) {
             if (returned.contains(query.ticketId)) {
@@ -205,12 +231,48 @@ final class QueryTracker {
         }
     }
 
-    void onTick(long nowMillis) {
-        if (nowMillis >= nextPlanRetryAtMillis) {
-            nextPlanRetryAtMillis = nowMillis + PLAN_RETRY_INTERVAL_MILLIS;
-            queriesAwaitingReplica.forEach(query -> effects.accept(new CoordinatorEffect.PlanRequired(query.queryId)));
-            queriesAwaitingReplica.clear();
+    void onTick(long nowMillis, Catalog catalog) {
+        if (nowMillis < nextPlanRetryAtMillis) {
+            return;
         }
+        nextPlanRetryAtMillis = nowMillis + PLAN_RETRY_INTERVAL_MILLIS;
+        restartPlanTimeouts(nowMillis, catalog);
+        for (Query query : queriesAwaitingReplica) {
+            query.firstPlanRetryAtMillis = Math.min(query.firstPlanRetryAtMillis, nowMillis);
+            long startMillis = Longs.max(
+                    query.firstPlanRetryAtMillis,
+                    leaderlessAtMillis,
+                    query.isDetached ? workersStartingAtMillis : Long.MIN_VALUE);
+            query.isLastPlan = nowMillis - startMillis >= Timeouts.PLAN_TIMEOUT_MILLIS;
+            effects.accept(new CoordinatorEffect.PlanRequired(query.queryId));
+        }
+        queriesAwaitingReplica.clear();
+    }
+
+    /**
+     * A missing replica says nothing about a statement while the catalog replica gets no changes, while most workers are
+     * down, or while they start after this coordinator. A worker that keeps restarting counts once.
+     */
+    private void restartPlanTimeouts(long nowMillis, Catalog catalog) {
+        if (!channel.hasLeader(nowMillis)) {
+            leaderlessAtMillis = nowMillis;
+        }
+        long previousCount = restartedWorkerCount;
+        restartedWorkerCount = Streams.zip(
+                        workersAtLeaseStart.stream(),
+catalog.workers().stream(),
+                        (before, current) -> before.registrationIndex() != current.registrationIndex())
+                .filter(Boolean::booleanValue)
+                .count();
+        if (restartedWorkerCount > previousCount || TicketRegistry.isClusterStarting(catalog)) {
+            workersStartingAtMillis = nowMillis;
+        }
+    }
+
+    private void resetPlanTimeout(Query query) {
+        queriesAwaitingReplica.remove(query);
+        query.firstPlanRetryAtMillis = Long.MAX_VALUE;
+        query.isLastPlan = false;
     }
 
     /** An event for any other ticket has crossed the command that ends the ticket. */

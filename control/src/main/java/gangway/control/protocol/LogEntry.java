@@ -11,18 +11,32 @@ import org.jspecify.annotations.Nullable;
  * @param policyVersion the leader's {@link #CURRENT_POLICY_VERSION}
  * @param previousAdmissions the decisions of the pass that ended the previous entry, which let a release with another
  *     policy replay the log; null if the leader could not reproduce them
+ * @param ruleVersion the leader's {@link #CURRENT_RULE_VERSION}; 0 up to release 0.4.0
  */
 public record LogEntry(
         long clusterTimeMillis,
         long wallTimeMillis,
         List<LogRecord> records,
         int policyVersion,
-        @Nullable List<Admission> previousAdmissions) {
-    /** Increases with each release that changes a stored record or a rule other than the admission policy. */
+        @Nullable List<Admission> previousAdmissions,
+ int ruleVersion) {
+    /** Increases with each release whose stored records need a conversion. */
     public static final int CURRENT_FORMAT_VERSION = 3;
 
     /** Increases with each release that changes which tickets an admission pass selects, or their vectors. */
     public static final int CURRENT_POLICY_VERSION = 2;
+
+    /** Increases with each release that changes another rule. An entry is applied by the rules of its own version. */
+    public static final int CURRENT_RULE_VERSION = 1;
+
+    public LogEntry(
+            long clusterTimeMillis,
+            long wallTimeMillis,
+            List<LogRecord> records,
+            int policyVersion,
+            @Nullable List<Admission> previousAdmissions) {
+        this(clusterTimeMillis, wallTimeMillis, records, policyVersion, previousAdmissions, CURRENT_RULE_VERSION);
+    }
 
     /** Creates an entry that follows a pass without admissions. */
     public LogEntry(long clusterTimeMillis, long wallTimeMillis, List<LogRecord> records) {

@@ -1,5 +1,8 @@
 package gangway.control.protocol;
 
+import gangway.columnar.SqlState;
+import gangway.columnar.SqlError;
+
 /** The protocol's intervals. They determine how fast the cluster recovers; no safety property depends on them. */
 public final class Timeouts {
     /** How often a host calls its controller's {@code onTick}. */
@@ -23,8 +26,13 @@ public final class Timeouts {
     /** The silence after which plans avoid a worker. */
     public static final long WORKER_TIMEOUT_MILLIS = 4_500 * WORKER_TIMEOUT_FACTOR;
 
-    /** How long a queued ticket may lack a valid plan before it fails. It is part of the stored format. */
+    /** How long a missing replica may prevent the plan of a queued ticket. It is part of the stored format. */
     public static final long PLAN_TIMEOUT_MILLIS = 15_000;
+
+    public static final SqlError PLAN_TIMEOUT_ERROR = new SqlError(
+                    SqlState.IO_ERROR,
+                    "no plan with a readable replica of every shard was found within " + PLAN_TIMEOUT_MILLIS + " ms")
+            .withHint("gangway.shards and gangway.nodes show the unavailable replicas.");
 
     /** How long a coordinator waits for an acknowledgement or a reply before it sends again. */
     public static final long RESEND_TIMEOUT_MILLIS = 1_000;

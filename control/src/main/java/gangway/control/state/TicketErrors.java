@@ -16,11 +16,6 @@ final class TicketErrors {
     static final SqlError INTENT_CLOSED = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "could not commit because a write's ticket was cancelled or its coordinator's lease expired");
-    static final SqlError PLAN_TIMEOUT = new SqlError(
-                    SqlState.IO_ERROR,
-                    "no plan with a readable replica of every shard was found within " + Timeouts.PLAN_TIMEOUT_MILLIS
-                            + " ms")
-            .withHint("gangway.shards and gangway.nodes show the unavailable replicas.");
 
     private TicketErrors() {}
 

@@ -308,7 +308,8 @@ public final class TicketRegistry {
     void enforceDeadlines(Catalog catalog) {
         while (getNextDeadlineMillis() <= context.clusterTimeMillis) {
             LiveTicket ticket = ticketsByDeadline.first();
-            if (ticket.admission.isQueued() && ticket.request.isDetached() && isClusterStarting(catalog)) {
+            if (ticket.admission.isQueued()
+                    && (context.ruleVersion > 0 || (ticket.request.isDetached() && isClusterStarting(catalog)))) {
                 startPlanTimeout(ticket);
             } else {
                 revokeTicket(ticket, TicketState.FAILED, explainTimeout(ticket));
@@ -455,7 +456,7 @@ public final class TicketRegistry {
 
     private SqlError explainTimeout(LiveTicket ticket) {
         if (ticket.admission.isQueued()) {
-            return TicketErrors.PLAN_TIMEOUT;
+            return Timeouts.PLAN_TIMEOUT_ERROR;
         }
         return TicketErrors.createRunTimeout(ticket.request.team());
     }
@@ -579,13 +580,14 @@ public final class TicketRegistry {
     }
 
     /** While most workers are down, a missing replica says nothing about the statement, and no other ticket could run. */
-    private static boolean isClusterStarting(Catalog catalog) {
+    public static boolean isClusterStarting(Catalog catalog) {
         return 2L * catalog.getLiveWorkers().length
                 < catalog.workers().stream().filter(Worker::isActive).count();
     }
 
+    /** From rule version 1, only the ticket's owner times a plan out, since it can tell a missing replica from a backlog. */
     private void startPlanTimeout(LiveTicket ticket) {
-        setDeadline(ticket, context.clusterTimeMillis + Timeouts.PLAN_TIMEOUT_MILLIS);
+        setDeadline(ticket, context.ruleVersion > 0 ? 0 : context.clusterTimeMillis + Timeouts.PLAN_TIMEOUT_MILLIS);
     }
 
     private void setDeadline(LiveTicket ticket, long deadlineMillis) {

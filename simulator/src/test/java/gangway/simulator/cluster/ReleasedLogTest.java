@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Replays the logs that each release of the current format recorded, and requires the state that the release
- * derived from them. If a changed rule fails here, raise {@link LogEntry#CURRENT_FORMAT_VERSION} and convert the old
- * format. Never rewrite a recording.
+ * derived from them. If a changed rule fails here, keep the old one for entries before {@link
+ * LogEntry#CURRENT_RULE_VERSION}. Never rewrite a recording.
  */
 final class ReleasedLogTest {
     private static final Path DIRECTORY = Path.of("src/test/releases");
@@ -88,7 +88,7 @@ final class ReleasedLogTest {
                 last.wallTimeMillis(),
                 List.of(),
                 last.policyVersion(),
-                log.finalState().admissionPass().lastAdmissions()));
+                log.finalState().admissionPass().lastAdmissions(), last.ruleVersion()));
         return replayLog(entries).finalState();
     }
 
