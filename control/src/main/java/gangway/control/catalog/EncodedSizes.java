@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import gangway.columnar.Values;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.Set;
@@ -49,10 +51,13 @@ public final class EncodedSizes {
         return switch (change) {
             case CatalogChange.AppendWrite write -> estimateWrite(write);
             case CatalogChange.CreateTable create ->
-                RECORD_BYTES * create.definition().columns().size()
+                estimateColumns(create.definition())
                         + SHARD_BYTES / 2 * create.workersByShard().size();
-            case CatalogChange.AlterTable alter ->
-                RECORD_BYTES * alter.definition().columns().size();
+            case CatalogChange.AlterTable alter -> estimateColumns(alter.definition());
+            case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) ->
+                Values.estimateVariableBytes(comment.text());
+            case CatalogChange.AlterSchemaAttributes(String _, AttributeChange.SetComment comment) ->
+                Values.estimateVariableBytes(comment.text());
             case CatalogChange.CreateView create -> estimateView(create.definition());
             case CatalogChange.AlterView alter -> estimateView(alter.definition());
             case CatalogChange.SetStatistics analysis ->
@@ -64,14 +69,23 @@ public final class EncodedSizes {
         };
     }
 
+    private static long estimateColumns(TableDefinition table) {
+        return table.columns().stream()
+                .mapToLong(column -> RECORD_BYTES
+                        + Values.estimateVariableBytes(column.defaultSql())
+                        + Values.estimateVariableBytes(column.missingValue()))
+                .sum();
+    }
+
     private static long estimateWrite(CatalogChange.AppendWrite write) {
+        KeyHashes mergeKeys = write.footprint().mergeKeys();
         long replacedCount = write.isCompaction()
                 ? write.shards().stream()
                         .mapToLong(file -> file.replacedWriteIds().size())
                         .sum()
                 : 0;
         return SHARD_BYTES * write.shards().size()
-                + Long.BYTES * replacedCount
+                + Long.BYTES * (replacedCount + (mergeKeys == null ? 0 : mergeKeys.hashes().length))
                 + STATISTICS_BYTES * write.statistics().size()
                 + WriteFootprint.countBytes(write.footprint().deletedIdsByShard());
     }

@@ -4,10 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
-import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
@@ -36,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorController {
     private static final int OBJECT_COUNTER_BITS = 32;
-
-    /** A commit is sent as one message. This limit of its estimated size leaves a margin below that of a frame. */
-    private static final long MAX_COMMIT_BYTES = 192 << 20;
 
     private final long bootId;
     private final List<CoordinatorEffect> effects = new ArrayList<>();
@@ -111,7 +106,7 @@ public final class CoordinatorController {
 
     /**
      * Answers {@code PlanRequired} with an error. After SQLSTATE 58030, a shard without a readable replica, {@code
-     * PlanRequired} repeats until the manager's deadline. After any other, {@code QueryEnded} follows at once.
+     * PlanRequired} repeats until the plan timeout. After any other, {@code QueryEnded} follows at once.
      */
     public List<CoordinatorEffect> failPlan(long queryId, SqlError error) {
         queries.failPlan(queryId, error);
@@ -160,18 +155,7 @@ public final class CoordinatorController {
     /** Commits a transaction unless one of the ids of {@code request} has been committed. */
     public List<CoordinatorEffect> commitTransaction(
             long requestId, List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
-        long byteCount = EncodedSizes.estimateChanges(changes);
-        if (byteCount > MAX_COMMIT_BYTES) {
-            SqlError error = new SqlError(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "the commit record of the transaction has %s MiB, but the limit is %s MiB"
-                                    .formatted(Math.ceilDiv(byteCount, 1 << 20), MAX_COMMIT_BYTES >> 20))
-                    .withHint("Divide its statements among several transactions.");
-            effects.add(new CoordinatorEffect.RequestCompleted(requestId, error));
-            return abortWrites(writeIds, error);
-        }
-        requests.sendRequest(
-                requestId,
+        requests.startCommit(
                 new Command.CommitTransaction(requestId, List.copyOf(changes), List.copyOf(writeIds), request));
         return drainEffects();
     }
@@ -221,6 +205,7 @@ public final class CoordinatorController {
             case CoordinatorMessage.CatalogReply reply -> onCatalogReply(reply, nowMillis);
             case CoordinatorMessage.RenewalReply reply -> {
                 channel.onRenewalReply(sender, reply, nowMillis);
+                requests.onCommitPermitted(reply.permittedCommitId());
                 if (reply.health() != null) {
                     effects.add(new CoordinatorEffect.HealthUpdated(reply.health()));
                 }
@@ -238,7 +223,7 @@ public final class CoordinatorController {
 
     public List<CoordinatorEffect> onTick(long nowMillis) {
         channel.onTick(nowMillis);
-        queries.onTick(nowMillis);
+        queries.onTick(nowMillis, catalog);
         requests.onTick(nowMillis);
         if (download != null) {
             download.onTick(nowMillis);
@@ -290,7 +275,7 @@ public final class CoordinatorController {
             case Event.LeaseStarted started -> {
                 eventCatalogVersion = started.catalogVersion();
                 channel.releaseCommands();
-                queries.onLeaseStarted(started.returnedTicketIds());
+                queries.onLeaseStarted(started.returnedTicketIds(), catalog.workers());
                 requests.onLeaseStarted();
             }
             case Event.LeaseExpired() -> {

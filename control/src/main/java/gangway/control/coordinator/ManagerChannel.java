@@ -23,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class ManagerChannel {
     private static final long MANAGER_TIMEOUT_MILLIS = 4 * Timeouts.RENEWAL_INTERVAL_MILLIS;
 
-    private record Contact(String name, @Nullable String version, long heardAtMillis) {}
+    /** While this many bytes of commands are unacknowledged, further ones wait. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    private record Contact(String name, @Nullable String version, long heardAtMillis, long maxCommitBytes) {}
 
     private final CoordinatorIdentity identity;
     private final List<String> managerAddresses;
     private final Consumer<CoordinatorEffect> effects;
     private final Map<String, Contact> contactsByAddress = new TreeMap<>();
     private final Deque<Command> unacknowledgedCommands = new ArrayDeque<>();
+    private final Deque<Command> unsentCommands = new ArrayDeque<>();
+    private long unacknowledgedBytes;
 
     /** The commands that wait for {@link #releaseCommands}, or null while commands are sent at once. */
     private @Nullable List<Command> withheldCommands = new ArrayList<>();
@@ -42,6 +47,7 @@ final class ManagerChannel {
     private long appliedCommandNumber;
     private long receivedEventNumber;
     private boolean hasEventGap;
+    private long largeCommitId;
     private long nextRenewalAtMillis = Long.MIN_VALUE;
     private long resendAtMillis = Long.MAX_VALUE;
 
@@ -71,8 +77,32 @@ final class ManagerChannel {
             withheldCommands.add(command);
             return;
         }
-        unacknowledgedCommands.add(command);
-        sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
+        unsentCommands.add(command);
+        fillWindow();
+    }
+
+    private void fillWindow() {
+        while (!unsentCommands.isEmpty() && unacknowledgedBytes < WINDOW_BYTES) {
+            Command command = unsentCommands.remove();
+            unacknowledgedCommands.add(command);
+            unacknowledgedBytes += CommandBatch.estimateBytes(command);
+            sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
+        }
+    }
+
+    /** Returns the largest estimated size of a commit that every manager that has replied can hold. */
+    long getMaxCommitBytes() {
+        return contactsByAddress.values().stream()
+                .mapToLong(Contact::maxCommitBytes)
+                .reduce(CommandBatch.MAX_COMMIT_BYTES, Math::min);
+    }
+
+    /** Makes the renewals ask for permission to send the commit {@code requestId}, or for none if that is 0. */
+    void setLargeCommitId(long requestId) {
+        if (requestId != largeCommitId) {
+            largeCommitId = requestId;
+            nextRenewalAtMillis = Long.MIN_VALUE;
+        }
     }
 
     void sendToLeader(ManagerMessage message) {
@@ -84,6 +114,8 @@ final class ManagerChannel {
     /** Discards the channel's contents, because the managers have discarded their end. */
     void resetChannel() {
         unacknowledgedCommands.clear();
+        unsentCommands.clear();
+        unacknowledgedBytes = 0;
         withholdCommands();
         appliedCommandNumber = 0;
         receivedEventNumber = 0;
@@ -97,7 +129,7 @@ final class ManagerChannel {
         clusterId = batch.clusterId();
         coordinatorId = batch.coordinatorId();
         while (appliedCommandNumber < batch.appliedCommandNumber()) {
-            unacknowledgedCommands.remove();
+            unacknowledgedBytes -= CommandBatch.estimateBytes(unacknowledgedCommands.remove());
             appliedCommandNumber++;
             resendAtMillis = Long.MAX_VALUE;
         }
@@ -106,6 +138,7 @@ final class ManagerChannel {
             leaderAddress = sender;
             resendCommands();
         }
+        fillWindow();
         long duplicateCount = receivedEventNumber + 1 - batch.firstEventNumber();
         if (duplicateCount < 0) {
             if (!hasEventGap) {
@@ -125,7 +158,8 @@ final class ManagerChannel {
     }
 
     void onRenewalReply(String sender, CoordinatorMessage.RenewalReply reply, long nowMillis) {
-        contactsByAddress.put(sender, new Contact(reply.managerName(), reply.version(), nowMillis));
+        contactsByAddress.put(
+                sender, new Contact(reply.managerName(), reply.version(), nowMillis, reply.maxCommitBytes()));
     }
 
     void onTick(long nowMillis) {
@@ -136,7 +170,9 @@ final class ManagerChannel {
         if (nowMillis >= resendAtMillis) {
             resendCommands();
         } else if (!unacknowledgedCommands.isEmpty()) {
-            resendAtMillis = Math.min(resendAtMillis, nowMillis + Timeouts.RESEND_TIMEOUT_MILLIS);
+            resendAtMillis = Math.min(
+                    resendAtMillis,
+                    nowMillis + Timeouts.RESEND_TIMEOUT_MILLIS + Timeouts.estimateTransferMillis(unacknowledgedBytes));
         }
     }
 
@@ -161,7 +197,8 @@ final class ManagerChannel {
     private void sendRenewal(long nowMillis) {
         // A renewal before the registration only requests it, so the next tick sends another.
         nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
-        var renewal = new ManagerMessage.Renewal(identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap);
+        var renewal = new ManagerMessage.Renewal(
+                identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap, largeCommitId);
         for (String address : managerAddresses) {
             effects.accept(new CoordinatorEffect.SendToManager(address, renewal));
         }

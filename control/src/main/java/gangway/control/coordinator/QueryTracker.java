@@ -1,18 +1,18 @@
 package gangway.control.coordinator;
 
-import gangway.control.state.TicketRegistry;
-import gangway.control.protocol.Timeouts;
-import gangway.control.catalog.Worker;
-import com.google.common.primitives.Longs;
-import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Worker;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
+import gangway.control.protocol.Timeouts;
+import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
@@ -260,7 +260,7 @@ final class QueryTracker {
         long previousCount = restartedWorkerCount;
         restartedWorkerCount = Streams.zip(
                         workersAtLeaseStart.stream(),
-catalog.workers().stream(),
+                        catalog.workers().stream(),
                         (before, current) -> before.registrationIndex() != current.registrationIndex())
                 .filter(Boolean::booleanValue)
                 .count();

@@ -1,8 +1,10 @@
 package gangway.control.coordinator;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.Command;
+import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
 import gangway.control.protocol.ManagerMessage;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /** The commits, barriers and reads that await their replies. A read is a barrier followed by a plain request. */
@@ -30,6 +33,9 @@ final class RequestTracker {
     private final Map<Long, ReadRequest> readsAwaitingBarrier = new HashMap<>();
     private final Map<Long, SentRead> sentReads = new LinkedHashMap<>();
     private final List<CoordinatorEffect> withheldCompletions = new ArrayList<>();
+    /** The unfinished large commits, in order. Only the first is sent, once the leader permits it. */
+    private final SequencedMap<Long, Command.CommitTransaction> largeCommits = new LinkedHashMap<>();
+
     private boolean isLeaseExpired;
 
     RequestTracker(long bootId, ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
@@ -41,6 +47,61 @@ final class RequestTracker {
     void sendRequest(long requestId, Command command) {
         pendingCommands.put(requestId, command);
         channel.sendCommand(command);
+    }
+
+    /** Sends {@code commit}, or refuses it if the managers cannot hold it. */
+    void startCommit(Command.CommitTransaction commit) {
+        if (refuseIfTooLarge(commit)) {
+            return;
+        }
+        if (CommandBatch.estimateBytes(commit) <= CommandBatch.MAX_SMALL_COMMIT_BYTES) {
+            sendRequest(commit.requestId(), commit);
+        } else {
+            largeCommits.put(commit.requestId(), commit);
+            announceLargeCommit();
+        }
+    }
+
+    void onCommitPermitted(long requestId) {
+        Command.CommitTransaction commit = largeCommits.get(requestId);
+        if (commit == null || pendingCommands.containsKey(requestId)) {
+            return;
+        }
+        // The limit may have been unknown at the start.
+        if (refuseIfTooLarge(commit)) {
+            removeLargeCommit(requestId);
+        } else {
+            sendRequest(requestId, commit);
+        }
+    }
+
+    private boolean refuseIfTooLarge(Command.CommitTransaction commit) {
+        long byteCount = CommandBatch.estimateBytes(commit);
+        long maxBytes = channel.getMaxCommitBytes();
+        if (byteCount <= maxBytes) {
+            return false;
+        }
+        SqlError error = new SqlError(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the commit record of the transaction has %s MiB, but the limit is %s MiB"
+                                .formatted(Math.ceilDiv(byteCount, 1 << 20), maxBytes >> 20))
+                .withHint("Divide its statements among several transactions."
+                        + (maxBytes < CommandBatch.MAX_COMMIT_BYTES
+                                ? " An administrator can increase the managers' heap."
+                                : ""));
+        effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), error));
+        channel.sendCommand(new Command.AbortWrites(commit.writeIds(), error));
+        return true;
+    }
+
+    private void removeLargeCommit(long requestId) {
+        if (largeCommits.remove(requestId) != null) {
+            announceLargeCommit();
+        }
+    }
+
+    private void announceLargeCommit() {
+        channel.setLargeCommitId(Iterables.getFirst(largeCommits.keySet(), 0L));
     }
 
     void startRead(long requestId, ReadRequest request) {
@@ -62,6 +123,7 @@ final class RequestTracker {
     void onCompleted(Event.RequestCompleted event, long nowMillis) {
         long requestId = event.requestId();
         pendingCommands.remove(requestId);
+        removeLargeCommit(requestId);
         ReadRequest read = readsAwaitingBarrier.remove(requestId);
         if (read == null) {
             completeRequest(new CoordinatorEffect.RequestCompleted(requestId, event.error()));
@@ -79,6 +141,9 @@ final class RequestTracker {
     }
 
     void onChannelReset() {
+        pendingCommands.putAll(largeCommits);
+        largeCommits.clear();
+        announceLargeCommit();
         for (Command command : List.copyOf(pendingCommands.values())) {
             if (command instanceof Command.CommitTransaction commit) {
                 pendingCommands.remove(commit.requestId());

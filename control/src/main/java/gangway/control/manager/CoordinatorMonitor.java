@@ -33,6 +33,9 @@ final class CoordinatorMonitor {
         long awaitedEventNumber;
 
         long awaitedSinceMillis;
+
+        /** Until this time, the events that were sent may still be in transit. */
+        long resendAtMillis = Long.MIN_VALUE;
     }
 
     private final ManagerContext context;
@@ -78,7 +81,7 @@ final class CoordinatorMonitor {
             return; // A newer leader exists.
         }
         boolean isOverdue = receivedEventNumber < progress.awaitedEventNumber;
-        if (isOverdue || renewal.hasEventGap()) {
+        if ((isOverdue || renewal.hasEventGap()) && timeMillis >= progress.resendAtMillis) {
             progress.sentEventNumber = receivedEventNumber;
         }
         if (!isOverdue) {
@@ -101,6 +104,13 @@ final class CoordinatorMonitor {
             long firstEventNumber = progress.sentEventNumber + 1;
             List<Event> events = coordinator.listEvents(firstEventNumber, MAX_EVENTS_PER_MESSAGE);
             progress.sentEventNumber += events.size();
+            for (Event event : events) {
+                // A lost event must be sent again before the lease expires for lack of its acknowledgement.
+                long transferMillis = Math.min(
+                        Timeouts.estimateTransferMillis(CoordinatorRecord.estimateBytes(event)),
+                        Timeouts.LEASE_DURATION_MILLIS / 2);
+                progress.resendAtMillis = Math.max(progress.resendAtMillis, timeMillis + transferMillis);
+            }
             var batch = new CoordinatorMessage.EventBatch(
                     context.leaderTerm,
                     context.state.getClusterId(),

@@ -1,10 +1,7 @@
 package gangway.control.manager;
 
-import gangway.control.protocol.LogRecord;
 import gangway.control.state.ClusterStateMachine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,7 +12,7 @@ final class ManagerContext {
     final Consumer<String> warnings;
     final PlacementIndex placementIndex = new PlacementIndex();
     final SilenceClock silenceClock = new SilenceClock();
-    final Deque<LogRecord> proposals = new ArrayDeque<>();
+    final ProposalQueue proposals = new ProposalQueue();
     final List<OutboundMessage> messages = new ArrayList<>();
 
     ClusterStateMachine state = new ClusterStateMachine();

@@ -33,6 +33,9 @@ public final class ManagerController {
     private static final int RECORD_BYTES = 64;
     private static final int REPLICA_CHANGE_BYTES = 1024;
 
+    /** A commit is held as a message, as objects, as a log entry, as an event and in a snapshot, and each is copied. */
+    private static final int HEAP_BYTES_PER_COMMIT_BYTE = 20;
+
     private final String name;
     private final Executor backgroundExecutor;
     private final HealthAggregator healthAggregator = new HealthAggregator();
@@ -40,6 +43,7 @@ public final class ManagerController {
     private final CoordinatorMonitor coordinatorMonitor;
     private final WorkerMonitor workerMonitor;
     private final CatalogServer catalogServer;
+    private final LargeCommitQueue largeCommits;
 
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
     private long clusterTimeOffsetMillis = Long.MIN_VALUE;
@@ -59,6 +63,7 @@ public final class ManagerController {
         workerMonitor = new WorkerMonitor(context, backgroundExecutor);
         catalogServer = new CatalogServer(context);
 
+        largeCommits = new LargeCommitQueue(context);
         this.name = name;
         this.backgroundExecutor = backgroundExecutor;
         context.state.setBackgroundExecutor(backgroundExecutor);
@@ -89,7 +94,11 @@ public final class ManagerController {
             }
             case ManagerMessage.Renewal renewal -> {
                 var reply = new CoordinatorMessage.RenewalReply(
-                        name, ReleaseVersion.CURRENT, context.isLeader() ? health : null);
+                        name,
+                        ReleaseVersion.CURRENT,
+                        context.isLeader() ? health : null,
+                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COMMIT_BYTE,
+                        largeCommits.onRenewal(renewal, timeMillis));
                 context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 coordinatorMonitor.onRenewal(renewal, timeMillis);
             }
@@ -139,15 +148,19 @@ public final class ManagerController {
      * current term: an expiry that a deposed leader decided must not be committed by its successor. It may drop one.
      */
     public @Nullable LogEntry pollEntry(long nowMillis, long wallTimeMillis) {
-        if (!context.isLeader() || (!isTimerEntryDue && CommitDeferral.canDeferAll(context.proposals, context.state))) {
+        if (!context.isLeader()
+                || (!isTimerEntryDue && CommitDeferral.canDeferAll(context.proposals.listRecords(), context.state))) {
             return null;
         }
         isTimerEntryDue = false;
         List<LogRecord> records = new ArrayList<>();
         long byteCount = 0;
         while (!context.proposals.isEmpty() && byteCount < CommandBatch.TARGET_BYTES) {
-            records.add(context.proposals.remove());
-            byteCount += RECORD_BYTES + estimateCostBytes(records.getLast());
+            LogRecord logRecord = context.proposals.remove();
+            if (!isApplied(logRecord)) {
+                records.add(logRecord);
+                byteCount += RECORD_BYTES + estimateCostBytes(logRecord);
+            }
         }
         return new LogEntry(
                 nowMillis + clusterTimeOffsetMillis,
@@ -190,6 +203,16 @@ public final class ManagerController {
     /** Reports a state index that every manager's log has reached. */
     public void setReplicatedStateIndex(long stateIndex) {
         context.replicatedStateIndex = stateIndex;
+    }
+
+    /** Returns whether {@code logRecord} is a resent batch whose commands have all been applied. */
+    private boolean isApplied(LogRecord logRecord) {
+        if (!(logRecord instanceof CommandBatch batch) || batch.commands().isEmpty()) {
+            return false;
+        }
+        CoordinatorRecord coordinator = context.state.getCoordinators().findById(batch.coordinatorId());
+        return coordinator != null
+                && batch.firstCommandNumber() + batch.commands().size() - 1 <= coordinator.getAppliedCommandNumber();
     }
 
     /** Returns the size of a batch of commands that takes about as long to apply as {@code logRecord}. */

@@ -16,6 +16,12 @@ public record CommandBatch(
     /** The estimated size at which a message or a log entry takes no further command. */
     public static final long TARGET_BYTES = 512 << 10;
 
+    /** The estimated size above which a commit waits for the leader's permission. */
+    public static final long MAX_SMALL_COMMIT_BYTES = 8 << 20;
+
+    /** A commit is sent as one message. This limit of its estimated size leaves a margin below that of a frame. */
+    public static final long MAX_COMMIT_BYTES = 192 << 20;
+
     private static final int COMMAND_BYTES = 128;
 
     public long estimateBytes() {

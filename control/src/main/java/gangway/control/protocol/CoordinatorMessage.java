@@ -21,11 +21,19 @@ public sealed interface CoordinatorMessage {
             List<Event> events)
             implements CoordinatorMessage {}
 
-    /** Every manager's reply to a renewal. Only the leader's has {@code health}. */
+    /**
+     * Every manager's reply to a renewal. Only the leader's has {@code health}.
+     *
+     * @param maxCommitBytes the largest estimated size of a commit that this manager's heap can hold
+     * @param permittedCommitId the renewal's {@code largeCommitId} if the coordinator may send that commit, otherwise 0
+     */
     record RenewalReply(
             String managerName,
             @Nullable String version,
-            @Nullable ClusterHealth health) implements CoordinatorMessage {}
+            @Nullable ClusterHealth health,
+            long maxCommitBytes,
+            long permittedCommitId)
+            implements CoordinatorMessage {}
 
     /** The leader's verdict has changed. */
     record HealthChange(ClusterHealth health) implements CoordinatorMessage {}

@@ -19,7 +19,7 @@ public record LogEntry(
         List<LogRecord> records,
         int policyVersion,
         @Nullable List<Admission> previousAdmissions,
- int ruleVersion) {
+        int ruleVersion) {
     /** Increases with each release whose stored records need a conversion. */
     public static final int CURRENT_FORMAT_VERSION = 3;
 

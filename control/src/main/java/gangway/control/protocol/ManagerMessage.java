@@ -23,13 +23,15 @@ public sealed interface ManagerMessage
      * Registers a coordinator or renews its lease.
      *
      * @param hasEventGap whether events arrived out of order, so that the leader should send them again
+     * @param largeCommitId the request id of the coordinator's first unfinished large commit, or 0
      */
     record Renewal(
             CoordinatorIdentity identity,
             long clusterId,
             int coordinatorId,
             long receivedEventNumber,
-            boolean hasEventGap)
+            boolean hasEventGap,
+            long largeCommitId)
             implements ManagerMessage {}
 
     /** A read, which a manager answers only if its state has reached {@code minStateIndex}. */

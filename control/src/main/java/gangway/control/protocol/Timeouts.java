@@ -1,7 +1,7 @@
 package gangway.control.protocol;
 
-import gangway.columnar.SqlState;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 
 /** The protocol's intervals. They determine how fast the cluster recovers; no safety property depends on them. */
 public final class Timeouts {
@@ -37,5 +37,12 @@ public final class Timeouts {
     /** How long a coordinator waits for an acknowledgement or a reply before it sends again. */
     public static final long RESEND_TIMEOUT_MILLIS = 1_000;
 
+    private static final long RESEND_BYTES_PER_MILLISECOND = 8 << 10;
+
     private Timeouts() {}
+
+    /** Returns the time that the transfer and processing of {@code byteCount} bytes add to a resend timeout. */
+    public static long estimateTransferMillis(long byteCount) {
+        return byteCount / RESEND_BYTES_PER_MILLISECOND;
+    }
 }

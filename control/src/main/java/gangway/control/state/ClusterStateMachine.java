@@ -106,6 +106,7 @@ public final class ClusterStateMachine {
         if (clusterId == 0) {
             clusterId = entry.wallTimeMillis();
         }
+        context.ruleVersion = entry.ruleVersion();
         admissionPass.completePreviousPass(entry, catalog);
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
         context.wallTimeMillis = entry.wallTimeMillis();

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.Streams;
 import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
@@ -78,13 +79,22 @@ public final class CoordinatorRecord {
         int endIndex = startIndex;
         long byteCount = 0;
         while (endIndex < outbox.size() && endIndex - startIndex < maxCount && byteCount < CommandBatch.TARGET_BYTES) {
-            byteCount += switch (outbox.get(endIndex++)) {
-                case Event.CatalogChanged changed -> EncodedSizes.estimateChanges(changed.changes());
-                case Event.TicketAdopted adopted -> adopted.request().estimateBytes();
-                default -> 0;
-            };
+            byteCount += estimateBytes(outbox.get(endIndex++));
         }
         return List.copyOf(outbox.subList(startIndex, endIndex));
+    }
+
+    /** Returns whether the coordinator has yet to acknowledge the event of a large commit. */
+    public boolean hasLargeEvent() {
+        return outbox.stream().anyMatch(event -> estimateBytes(event) > CommandBatch.MAX_SMALL_COMMIT_BYTES);
+    }
+
+    public static long estimateBytes(Event event) {
+        return switch (event) {
+            case Event.CatalogChanged changed -> EncodedSizes.estimateChanges(changed.changes());
+            case Event.TicketAdopted adopted -> adopted.request().estimateBytes();
+            default -> 0;
+        };
     }
 
     boolean isDraining() {
@@ -133,7 +143,12 @@ public final class CoordinatorRecord {
         return commands;
     }
 
-    Snapshot createSnapshot() {
+    void replaceEvent(int index, Event event) {
+        outbox.set(index, event);
+    }
+
+    /** {@code selectStoredEvent} returns what the snapshot has for the event at an index of the outbox. */
+    Snapshot createSnapshot(Streams.FunctionWithIndex<Event, Event> selectStoredEvent) {
         return new Snapshot(
                 coordinatorId,
                 identity,
@@ -141,7 +156,7 @@ public final class CoordinatorRecord {
                 expiredAtMillis,
                 appliedCommandNumber,
                 acknowledgedEventNumber,
-                List.copyOf(outbox),
+                Streams.mapWithIndex(outbox.stream(), selectStoredEvent).toList(),
                 isDraining);
     }
 }

@@ -1,15 +1,20 @@
 package gangway.control.state;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.Event;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +23,24 @@ public final class CoordinatorRegistry {
     /** How long after an expiry a coordinator can still learn the outcomes of its commands. */
     public static final long RETENTION_MILLIS = 3_600_000;
 
-    /** The replicated fields. */
-    public record Snapshot(int lastCoordinatorId, List<CoordinatorRecord.Snapshot> coordinators) {}
+    /**
+     * The replicated fields.
+     *
+     * @param sharedEvents the large events, for which the outboxes have placeholders, so that each is stored and decoded
+     *     once
+     */
+    public record Snapshot(
+            int lastCoordinatorId, List<CoordinatorRecord.Snapshot> coordinators, List<SharedEvent> sharedEvents) {
+        public Snapshot(int lastCoordinatorId, List<CoordinatorRecord.Snapshot> coordinators) {
+            this(lastCoordinatorId, coordinators, List.of());
+        }
+    }
+
+    /** An event, and its index in the outbox of each coordinator that has yet to acknowledge it. */
+    public record SharedEvent(Event event, Map<Integer, Integer> indexesByCoordinatorId) {}
+
+    private static final long MIN_SHARED_EVENT_BYTES = 64 << 10;
+    private static final Event PLACEHOLDER = new Event.CatalogChanged(List.of());
 
     private final Map<Integer, CoordinatorRecord> coordinatorsById = new LinkedHashMap<>();
     private final Map<Long, CoordinatorRecord> coordinatorsByBootId = new HashMap<>();
@@ -29,6 +50,11 @@ public final class CoordinatorRegistry {
     CoordinatorRegistry(Snapshot snapshot) {
         lastCoordinatorId = snapshot.lastCoordinatorId();
         snapshot.coordinators().forEach(this::addCoordinator);
+        for (SharedEvent shared : snapshot.sharedEvents()) {
+            shared.indexesByCoordinatorId()
+                    .forEach((coordinatorId, index) ->
+                            requireNonNull(findById(coordinatorId)).replaceEvent(index, shared.event()));
+        }
     }
 
     public @Nullable CoordinatorRecord findById(int coordinatorId) {
@@ -89,11 +115,25 @@ public final class CoordinatorRegistry {
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(
-                lastCoordinatorId,
-                coordinatorsById.values().stream()
-                        .map(CoordinatorRecord::createSnapshot)
-                        .toList());
+        // Equal events are the same object, and comparing their contents would be slow.
+        IdentityHashMap<Event, SharedEvent> sharedByEvent = new IdentityHashMap<>();
+        List<SharedEvent> sharedEvents = new ArrayList<>();
+        List<CoordinatorRecord.Snapshot> coordinators = new ArrayList<>();
+        for (CoordinatorRecord coordinator : coordinatorsById.values()) {
+            coordinators.add(coordinator.createSnapshot((event, index) -> {
+                if (!(event instanceof Event.CatalogChanged)
+                        || CoordinatorRecord.estimateBytes(event) < MIN_SHARED_EVENT_BYTES) {
+                    return event;
+                }
+                SharedEvent shared = sharedByEvent.computeIfAbsent(event, _ -> {
+                    sharedEvents.add(new SharedEvent(event, new TreeMap<>()));
+                    return sharedEvents.getLast();
+                });
+                shared.indexesByCoordinatorId().put(coordinator.getCoordinatorId(), (int) index);
+                return PLACEHOLDER;
+            }));
+        }
+        return new Snapshot(lastCoordinatorId, coordinators, sharedEvents);
     }
 
     private CoordinatorRecord addCoordinator(CoordinatorRecord.Snapshot snapshot) {

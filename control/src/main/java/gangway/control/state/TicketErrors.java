@@ -3,7 +3,6 @@ package gangway.control.state;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Team;
-import gangway.control.protocol.Timeouts;
 
 /** The errors with which the manager refuses or ends tickets. */
 final class TicketErrors {

@@ -6,6 +6,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.InsertMerger;
 import gangway.control.catalog.RepairWarmUp;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
@@ -119,7 +120,7 @@ public final class ControlPlane {
     /** Commits likewise, and fails with SQLSTATE 23505 if one of the ids of {@code request} has been committed. */
     public CompletableFuture<Catalog> commitTransaction(
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
-        List<CatalogChange> committedChanges = List.copyOf(changes);
+        List<CatalogChange> committedChanges = InsertMerger.mergeStatistics(changes);
         return sendRequest(
                 pendingRequests,
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));

@@ -88,7 +88,8 @@ final class ReleasedLogTest {
                 last.wallTimeMillis(),
                 List.of(),
                 last.policyVersion(),
-                log.finalState().admissionPass().lastAdmissions(), last.ruleVersion()));
+                log.finalState().admissionPass().lastAdmissions(),
+                last.ruleVersion()));
         return replayLog(entries).finalState();
     }
 

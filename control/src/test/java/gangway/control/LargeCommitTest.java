@@ -1,0 +1,158 @@
+package gangway.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Command;
+import gangway.control.protocol.CommandBatch;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.ClusterStateMachine;
+import gangway.control.state.CoordinatorRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The limits on the commands that a manager holds at once. */
+final class LargeCommitTest {
+    private static final List<CatalogChange> SMALL_CHANGES = createChanges(1 << 20);
+    private static final List<CatalogChange> LARGE_CHANGES = createChanges(9 << 20);
+
+    private final ControlFixture cluster = new ControlFixture(1, 8);
+    private final ControlFixture.Coordinator first = cluster.startCoordinator("first");
+    private final ControlFixture.Coordinator second = cluster.startCoordinator("second");
+
+    @Test
+    void refusesACommitThatTheSmallestManagerCannotHold() {
+        first.performEffects(first.controller.onMessage(
+                "follower",
+                new CoordinatorMessage.RenewalReply("follower", null, null, 9 << 20, 0),
+                cluster.getNowMillis()));
+
+        first.performEffects(startCommit(first, LARGE_CHANGES));
+
+        assertThat(first.getLast(CoordinatorEffect.RequestCompleted.class)
+                        .error()
+                        .state())
+                .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(countCommits(cluster.log)).isZero();
+    }
+
+    @Test
+    void largeCommitWaitsUntilEveryCoordinatorHasThePreviousOne() {
+        ControlFixture.Coordinator slow = cluster.startCoordinator("slow");
+        slow.canReceive = false;
+        for (ControlFixture.Coordinator coordinator : List.of(first, first, second)) {
+            coordinator.performEffects(startCommit(coordinator, LARGE_CHANGES));
+        }
+        cluster.advanceTime(2_000);
+        assertThat(countCommits(cluster.log)).isEqualTo(1);
+
+        second.performEffects(startCommit(second, SMALL_CHANGES));
+        assertThat(countCommits(cluster.log)).isEqualTo(2);
+
+        slow.canReceive = true;
+        cluster.advanceTime(5_000);
+        assertThat(countCommits(cluster.log)).isEqualTo(4);
+        assertThat(first.listEffects(CoordinatorEffect.RequestCompleted.class))
+                .hasSize(2)
+                .allMatch(completed -> completed.error() == null);
+    }
+
+    @Test
+    void lostCoordinatorGivesUpItsTurn() {
+        first.canReceive = false;
+        first.performEffects(startCommit(first, LARGE_CHANGES));
+        cluster.advanceTime(200);
+        first.canSend = false;
+        second.performEffects(startCommit(second, LARGE_CHANGES));
+
+        cluster.advanceTime(Timeouts.LEASE_DURATION_MILLIS + 2_000);
+
+        assertThat(second.getLast(CoordinatorEffect.RequestCompleted.class).error())
+                .isNull();
+    }
+
+    @Test
+    void coordinatorSendsOnlyAWindowOfCommands() {
+        List<CoordinatorEffect> effects = new ArrayList<>();
+        for (int count = 0; count < 20; count++) {
+            effects.addAll(startCommit(first, SMALL_CHANGES));
+        }
+        assertThat(effects).hasSizeLessThan(6);
+
+        first.performEffects(effects);
+        cluster.advanceTime(15_000);
+        assertThat(first.listEffects(CoordinatorEffect.RequestCompleted.class)).hasSize(20);
+    }
+
+    @Test
+    void leaderLogsAResentBatchOnce() {
+        ManagerMessage batch = ((CoordinatorEffect.SendToManager)
+                        startCommit(first, SMALL_CHANGES).getFirst())
+                .message();
+        var _ = cluster.manager.onMessage("first", batch, cluster.getNowMillis());
+        cluster.sendToManager("first", batch);
+        cluster.sendToManager("first", batch);
+
+        assertThat(countCommits(cluster.log)).isEqualTo(1);
+    }
+
+    @Test
+    void leaderDropsProposalsThatExceedItsLimit() {
+        List<Command> commands = List.of(new Command.CommitTransaction(1, SMALL_CHANGES, List.of(), null));
+        for (int coordinatorId = 10; coordinatorId < 110; coordinatorId++) {
+            var _ = cluster.manager.onMessage(
+                    "other", new CommandBatch(coordinatorId, coordinatorId, 1, commands, 0), cluster.getNowMillis());
+        }
+        cluster.advanceTime(100);
+
+        assertThat(countCommits(cluster.log)).isBetween(30L, 34L);
+    }
+
+    @Test
+    void snapshotStoresTheEventOfALargeCommitOnce() {
+        first.canReceive = false;
+        second.canReceive = false;
+        first.performEffects(startCommit(first, SMALL_CHANGES));
+        Event event = new Event.CatalogChanged(SMALL_CHANGES);
+
+        ClusterSnapshot snapshot = cluster.manager.createSnapshot();
+
+        assertThat(snapshot.coordinators().coordinators())
+                .noneMatch(coordinator -> coordinator.outbox().contains(event));
+        for (CoordinatorRecord restored :
+                new ClusterStateMachine(snapshot).getCoordinators().listCoordinators()) {
+            assertThat(restored.listEvents(restored.getAcknowledgedEventNumber() + 1, 10))
+                    .containsOnlyOnce(event);
+        }
+    }
+
+    private static List<CoordinatorEffect> startCommit(
+            ControlFixture.Coordinator coordinator, List<CatalogChange> changes) {
+        return coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, List.of());
+    }
+
+    private static List<CatalogChange> createChanges(int byteCount) {
+        return List.of(new CatalogChange.AlterSchemaAttributes(
+                "public", new AttributeChange.SetComment(0, "x".repeat(byteCount))));
+    }
+
+    private static long countCommits(List<LogEntry> log) {
+        long commitCount = 0;
+        for (CommandBatch batch :
+                Iterables.filter(Iterables.concat(Lists.transform(log, LogEntry::records)), CommandBatch.class)) {
+            commitCount += Iterables.size(Iterables.filter(batch.commands(), Command.CommitTransaction.class));
+        }
+        return commitCount;
+    }
+}
