@@ -49,6 +49,11 @@
       <artifactId>arrow-format</artifactId>
       <version>18.3.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
     <!-- Parquet's compression codecs, which Hardwood declares as optional. -->
     <dependency>
       <groupId>com.aayushatharva.brotli4j</groupId>

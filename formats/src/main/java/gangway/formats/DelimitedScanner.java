@@ -103,7 +103,11 @@ final class DelimitedScanner extends RecordScanner {
             complexFields |= specialFields & (1L << getFieldCount());
             specialFields |= 1L << getFieldCount();
             isInQuotes = isCsv && value == options.quote && honorsQuotes(recordStart + fieldStart, position + 1);
-            if (isInQuotes && isSpreadsheet && position > recordStart + fieldStart + 1) {
+            // Only the second quote of a doubled one may reopen a quoted field.
+            if (isInQuotes
+                    && isSpreadsheet
+                    && position > recordStart + fieldStart + 1
+                    && buffer[position - 1] != options.quote) {
                 throw createStrayQuoteError();
             }
             position++;

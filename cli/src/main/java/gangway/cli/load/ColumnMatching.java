@@ -11,6 +11,7 @@ import gangway.formats.CopyColumn;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,22 +34,50 @@ final class ColumnMatching {
 
     /** Returns the columns of a new table that can hold all of {@code files}. */
     static List<CopyColumn> mergeColumns(List<SourceFile> files) {
-        Map<String, DataType> typesByName = new LinkedHashMap<>();
+        Map<String, CopyColumn> columnsByName = new LinkedHashMap<>();
+        Map<String, OutlineEvidence> outlinesByName = new HashMap<>();
         for (SourceFile file : files) {
-            List<String> names = file.getColumns().stream()
-                    .map(column -> normalizeName(column.name()))
-                    .toList();
-            for (CopyColumn column : file.getColumns()) {
-                String name = normalizeName(column.name());
-                // Only their symbols tell "Margin $" from "Margin %".
-                boolean isDistinct = !name.isEmpty() && Collections.frequency(names, name) == 1;
-                typesByName.merge(isDistinct ? name : column.name(), column.type(), ColumnMatching::mergeTypes);
+            List<CopyColumn> columns = file.getColumns();
+            List<String> names = chooseNames(columns, List.copyOf(columnsByName.values()));
+            for (int index = 0; index < columns.size(); index++) {
+                String name = names.get(index);
+                columnsByName.merge(
+                        name,
+                        new CopyColumn(name, columns.get(index).type(), true),
+                        (left, right) -> new CopyColumn(name, mergeTypes(left.type(), right.type()), true));
+                outlinesByName
+                        .computeIfAbsent(name, _ -> new OutlineEvidence())
+                        .addEvidence(file.getOutlineEvidence(index));
             }
         }
-        typesByName.replaceAll((_, type) -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
-        return typesByName.entrySet().stream()
-                .map(entry -> new CopyColumn(entry.getKey(), entry.getValue(), true))
+        outlinesByName.forEach((name, outline) -> columnsByName.computeIfPresent(
+                name,
+                (_, column) -> outline.isOutline() || column.type().equals(DataType.UNKNOWN)
+                        ? new CopyColumn(name, DataType.TEXT, true)
+                        : column));
+        return List.copyOf(columnsByName.values());
+    }
+
+    /** Returns the new table's name for each of one file's {@code columns}: that of the earlier column that it alone matches, if any. */
+    private static List<String> chooseNames(List<CopyColumn> columns, List<CopyColumn> earlierColumns) {
+        List<String> normalizedNames =
+                columns.stream().map(column -> normalizeName(column.name())).toList();
+        List<List<CopyColumn>> matches = columns.stream()
+                .map(column -> findMatches(column.name(), earlierColumns))
                 .toList();
+        List<String> names = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            List<CopyColumn> match = matches.get(index);
+            String name = normalizedNames.get(index);
+            if (match.size() == 1 && !name.isEmpty() && Collections.frequency(matches, match) == 1) {
+                names.add(match.getFirst().name());
+            } else {
+                // Only their symbols tell "Margin $" from "Margin %".
+                boolean isDistinct = !name.isEmpty() && Collections.frequency(normalizedNames, name) == 1;
+                names.add(isDistinct ? name : columns.get(index).name());
+            }
+        }
+        return names;
     }
 
     /** Returns the table's column for each column of {@code file}. */

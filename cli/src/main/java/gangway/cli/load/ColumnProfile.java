@@ -51,8 +51,8 @@ final class ColumnProfile {
 
     final ConventionEvidence<DecimalMark> decimalMarks = new ConventionEvidence<>(DecimalMark.class);
     final ConventionEvidence<DateOrder> dateOrders = new ConventionEvidence<>(DateOrder.class);
+    final OutlineEvidence outline = new OutlineEvidence();
     private final Set<String> units = new HashSet<>();
-    private final OutlineEvidence outline = new OutlineEvidence();
     private Kind kind = Kind.EMPTY;
     /** Whether every value is a plain decimal, an ISO date or timestamp, or a boolean. */
     private boolean isCanonical = true;
@@ -133,6 +133,10 @@ final class ColumnProfile {
         return hasDottedDate || !units.isEmpty();
     }
 
+    boolean hasNumbers() {
+        return kind == Kind.NUMBER;
+    }
+
     boolean hasTypedValues() {
         return kind != Kind.EMPTY && kind != Kind.TEXT;
     }
@@ -184,6 +188,7 @@ final class ColumnProfile {
             case DATE -> hasTime || kind == Kind.NUMBER;
             case TIMESTAMP, TIMESTAMPTZ -> kind == Kind.NUMBER || type.precision() != DataType.UNSPECIFIED;
             case TIME, INTERVAL -> true;
+            case SMALLINT, INTEGER, BIGINT -> hasFloat;
             case REAL -> maxIntegerDigitCount + maxPointScale > REAL_DIGITS;
             case DOUBLE -> maxIntegerDigitCount + maxPointScale > DOUBLE_DIGITS;
             default -> false;

@@ -37,6 +37,7 @@ final class CsvFile implements SourceFile {
     private final FileOptions options;
     private final CsvLayout layout;
     private final List<ColumnProfile> profiles;
+    private final SummaryRows summaryRows = new SummaryRows();
     private final List<CopyColumn> columns = new ArrayList<>();
     /** The field index of each of {@link #columns}. A field with neither a name nor a value is no column. */
     private final int[] fieldIndexes;
@@ -57,6 +58,7 @@ final class CsvFile implements SourceFile {
         hasNumberedName = header.stream().anyMatch(name -> name.matches("\\s*\\d.*"));
         profiles = Stream.generate(ColumnProfile::new).limit(header.size()).toList();
         visitRows("Analyzing", this::profileRow);
+        summaryRows.requireLastDataRow();
         if (firstDataRow != null) {
             SummaryRows.requireFirstDataRow(path + ", line " + firstDataRow.number(), firstDataRow.fields(), profiles);
         }
@@ -84,6 +86,11 @@ final class CsvFile implements SourceFile {
     @Override
     public List<CopyColumn> getColumns() {
         return List.copyOf(columns);
+    }
+
+    @Override
+    public OutlineEvidence getOutlineEvidence(int columnIndex) {
+        return profiles.get(fieldIndexes[columnIndex]).outline;
     }
 
     @Override
@@ -141,7 +148,8 @@ final class CsvFile implements SourceFile {
     }
 
     private static boolean isFooter(CsvRecords records) {
-        return records.getFieldCount() == 1
+        return records.getBytes()[records.getStart(0)] == '('
+                && !records.hasValueFrom(1)
                 && ROW_COUNT_FOOTER.matcher(records.getField(0)).matches();
     }
 
@@ -204,6 +212,7 @@ final class CsvFile implements SourceFile {
             firstDataRow = new CsvLayout.Line(records.getLineNumber(), records.getFields());
         }
         SummaryRows.requireDataRow(records, profiles);
+        summaryRows.observeRow(records, profiles);
     }
 
     private DataType inferType(int fieldIndex) {
@@ -232,7 +241,7 @@ final class CsvFile implements SourceFile {
                         : profile.decimalMarks.chooseConvention(findPreferredMarks(fieldIndex, type), "--decimal-mark");
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 options.dateOrder != null
-                        ? options.dateOrder
+                        ? options.dateOrder.toStatedConvention()
                         : profile.dateOrders.chooseConvention(
                                 findSharedConventions(
                                         DateOrder.class, findSameColumns(fieldIndex), other -> other.dateOrders),

@@ -23,22 +23,25 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Iterates over the records of a CSV file that have a non-empty field. */
 final class CsvRecords implements AutoCloseable {
+    private static final int CHUNK_BYTES = 64 << 10;
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
 
     private final Path path;
     private final long fileSize;
+    private final boolean isCompressed;
     private final LoadProgress progress;
     private final CountingInputStream file;
     private final InputStream text;
     private final RecordScanner scanner;
     private final byte[] nullText;
-    private final byte[] chunk = new byte[64 << 10];
+    private final byte[] chunk = new byte[CHUNK_BYTES];
     private boolean isInputEnded;
 
     // The bounds of each value of the current record. An unquoted empty field has equal bounds too.
@@ -53,10 +56,34 @@ final class CsvRecords implements AutoCloseable {
         progress = new LoadProgress(verb, path);
         scanner = RecordScanner.createForSpreadsheet(delimiter);
         file = new CountingInputStream(Files.newInputStream(path));
-        boolean isCompressed = Ascii.toLowerCase(path.toString()).endsWith(".gz");
-        text = convertToUtf8(
-                new BufferedInputStream(isCompressed ? new GZIPInputStream(file, chunk.length) : file),
-                options.encoding);
+        isCompressed = Ascii.toLowerCase(path.toString()).endsWith(".gz");
+        try {
+            text = convertToUtf8(new BufferedInputStream(isCompressed ? openGzip(file) : file), options.encoding);
+        } catch (IOException exception) {
+            file.close();
+            throw new LoadException(path + ": " + describeError(exception), exception);
+        }
+    }
+
+    /** Unlike the JDK's stream, this one does not take a damaged header of a later member for the end of the data. */
+    private static InputStream openGzip(InputStream input) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(input, CHUNK_BYTES))
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
+    private String describeError(Exception exception) {
+        if (exception instanceof CharacterCodingException
+                || (exception instanceof SqlException error
+                        && error.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE)) {
+            return exception.getMessage()
+                    + "; name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16";
+        }
+        return isCompressed && exception instanceof IOException
+                ? "the gzip data is damaged or incomplete: "
+                        + Objects.requireNonNullElse(exception.getMessage(), "unexpected end of file")
+                : String.valueOf(exception.getMessage());
     }
 
     /** A byte order mark states the encoding, so {@code defaultEncoding} applies only to input without one. */
@@ -91,18 +118,7 @@ final class CsvRecords implements AutoCloseable {
                 readChunk();
             }
         } catch (SqlException | IOException exception) {
-            boolean isEncodingError = exception instanceof CharacterCodingException
-                    || (exception instanceof SqlException error
-                            && error.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE);
-            throw new LoadException(
-                    "%s: %s%s"
-                            .formatted(
-                                    getLocation(),
-                                    exception.getMessage(),
-                                    isEncodingError
-                                            ? "; name the file's encoding, as in --encoding windows-1252 or --encoding UTF-16"
-                                            : ""),
-                    exception);
+            throw new LoadException(getLocation() + ": " + describeError(exception), exception);
         }
     }
 

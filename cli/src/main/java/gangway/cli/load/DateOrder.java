@@ -24,6 +24,20 @@ enum DateOrder implements Convention {
                             .replace("#", MONTH)
                     + TIME_SUFFIX);
 
+    private static final Pattern MONTH_BETWEEN_SHORT_NUMBERS =
+            Pattern.compile("(\\d\\d)[- ]((?i:" + MONTH + ")),?[- ](\\d\\d?)" + TIME_SUFFIX);
+
+    /** Returns this order as {@code --date-order} states it. Only then does 24-Jan-31 start with its year. */
+    Convention toStatedConvention() {
+        return text -> {
+            Matcher date = MONTH_BETWEEN_SHORT_NUMBERS.matcher(text);
+            return this == YMD && date.matches()
+                    ? date.group(3) + "-" + date.group(2) + "-"
+                            + DateTimes.completeTwoDigitYear(Integer.parseInt(date.group(1))) + date.group(4)
+                    : normalizeText(text);
+        };
+    }
+
     @Override
     public @Nullable String normalizeText(String text) {
         Matcher date = NUMERIC.matcher(text);

@@ -1,6 +1,9 @@
 package gangway.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.math.DoubleMath;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
 import gangway.columnar.SqlException;
@@ -24,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the text of one column to the type of a table's column. It refuses a value that the type would change. */
@@ -33,6 +38,9 @@ final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
     private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|-?infinity");
+
+    /** SQL reads the offset of UTC+2 as west of Greenwich, and nearly everyone else as east. */
+    static final Pattern POSIX_ZONE = Pattern.compile("(?<![/\\pL])\\pL{3,} ?[-+][0:]*[1-9]");
 
     private final LoadContext context;
     private final CopyColumn target;
@@ -46,6 +54,15 @@ final class FieldConverter {
 
     /** With {@code isVerbatim}, fields go to the type's codec without being trimmed or normalized. */
     FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, LoadContext context) {
+        this(target, convention, isVerbatim, element -> createForText(element, context), context);
+    }
+
+    private FieldConverter(
+            CopyColumn target,
+            @Nullable Convention convention,
+            boolean isVerbatim,
+            Function<CopyColumn, FieldConverter> elementConverterFactory,
+            LoadContext context) {
         this.context = context;
         this.target = target;
         this.convention = convention;
@@ -56,7 +73,7 @@ final class FieldConverter {
         DataType elementType = target.type().elementType();
         elementConverter = elementType == null || Casts.isString(elementType.kind())
                 ? null
-                : createForText(new CopyColumn(target.name(), elementType, true), context);
+                : elementConverterFactory.apply(new CopyColumn(target.name(), elementType, true));
     }
 
     /** Creates a converter for text that has no profile, so that only an option decides between two readings. */
@@ -66,10 +83,30 @@ final class FieldConverter {
             case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
                 options.decimalMark != null ? options.decimalMark : text -> normalizeSqlNumber(text, target.type());
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                options.dateOrder != null ? options.dateOrder : FieldConverter::normalizeUnambiguousDate;
+                options.dateOrder != null
+                        ? options.dateOrder.toStatedConvention()
+                        : FieldConverter::normalizeUnambiguousDate;
             default -> null;
         };
         return new FieldConverter(target, convention, /* isVerbatim= */ false, context);
+    }
+
+    /** Creates a converter for values of {@code source}. The options describe text, so they apply only to that and to lists of it. */
+    static FieldConverter createForValues(DataType source, CopyColumn target, LoadContext context) {
+        if (Objects.requireNonNullElse(source.elementType(), source).kind() == TypeKind.TEXT) {
+            return createForText(target, context);
+        }
+        Convention convention = switch (target.type().kind()) {
+            case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> DecimalMark.POINT;
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> FieldConverter::normalizeUnambiguousDate;
+            default -> null;
+        };
+        return new FieldConverter(
+                target,
+                convention,
+                /* isVerbatim= */ false,
+                element -> createForValues(source, element, context),
+                context);
     }
 
     private static @Nullable String normalizeSqlNumber(String text, DataType type) {
@@ -115,13 +152,19 @@ final class FieldConverter {
 
     /** Converts the text form of each value, and returns a borrowed vector. {@code locator} describes a row index. */
     Vector convertVector(DataType type, Vector vector, int rowCount, IntFunction<String> locator) throws LoadException {
-        TextCodec sourceCodec = TextCodec.forType(type, context.getSession());
+        DataType leafType = Objects.requireNonNullElse(type.elementType(), type);
+        boolean hasFloats = leafType.getRepresentation() == TypeKind.Representation.DOUBLE;
+        TextCodec sourceCodec = TextCodec.forType(hasFloats ? leafType : type, context.getSession());
         OutputBuffer field = new OutputBuffer();
         builder.clear();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             field.truncate(0);
             if (!vector.isNull(rowIndex)) {
-                sourceCodec.formatRow(vector, rowIndex, field);
+                if (hasFloats) {
+                    field.writeUtf8(formatFloats(requireNonNull(Values.getValue(type, vector, rowIndex)), sourceCodec));
+                } else {
+                    sourceCodec.formatRow(vector, rowIndex, field);
+                }
             }
             try {
                 appendText(field.toString());
@@ -130,6 +173,19 @@ final class FieldConverter {
             }
         }
         return builder.build();
+    }
+
+    /** Formats a float or a list of them. A whole number gets all of its digits, which its shortest form would replace by zeros. */
+    private static String formatFloats(Object value, TextCodec floatCodec) {
+        if (value instanceof List<?> elements) {
+            return elements.stream()
+                    .map(element -> element == null ? "NULL" : formatFloats(element, floatCodec))
+                    .collect(Collectors.joining(",", "{", "}"));
+        }
+        double number = (Double) value;
+        return number != 0 && DoubleMath.isMathematicalInteger(number)
+                ? new BigDecimal(number).toPlainString()
+                : floatCodec.formatValue(value);
     }
 
     /** Returns a borrowed vector with {@code text} in each row. */
@@ -174,6 +230,10 @@ final class FieldConverter {
                         .matcher(text)
                         .matches()) {
             throw ValueErrors.createInvalidText(kind, text);
+        }
+        if (normalized == null && POSIX_ZONE.matcher(text).find()) {
+            throw ValueErrors.createInvalidParameter(
+                    "the sign of an offset after a zone's name has two readings; write only the offset, as in +02:00");
         }
         builder.appendValue(
                 switch (kind) {

@@ -64,7 +64,14 @@ final class FileLoader {
     }
 
     /** Sets the zone of the values that the server converts. The driver has set it to that of this machine. */
-    private void setTimeZone(String timeZone) throws SQLException {
+    private void setTimeZone(String timeZone) throws LoadException, SQLException {
+        // As a setting, +02:00 is a POSIX zone too.
+        if (FieldConverter.POSIX_ZONE
+                .matcher(timeZone.contains(":") ? "UTC" + timeZone : timeZone)
+                .find()) {
+            throw new LoadException("the sign of --time-zone %s has two readings; pass a name such as Europe/Berlin"
+                    .formatted(timeZone));
+        }
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET TimeZone = " + statement.enquoteLiteral(timeZone));
         }

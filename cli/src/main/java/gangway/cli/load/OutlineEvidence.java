@@ -1,32 +1,58 @@
 package gangway.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.regex.Pattern;
-
-/** Recognizes a column of section or version numbers, in which 1.1 and 1.10 are different values. */
+/** Recognizes a column of section, version or account numbers, in which 1.1 and 1.10 are different values. */
 final class OutlineEvidence {
-    private static final Pattern OUTLINE_NUMBER = Pattern.compile("\\d{1,4}\\.(0|[1-9]\\d{0,2})");
+    private static final int MAX_PARENT_DIGITS = 18;
+    private static final int MAX_ITEM_DIGITS = 3;
 
-    private final Set<String> firstAndTenthItems = new HashSet<>();
+    /** The numbers before the point of the values that end in .1, and in .10. */
+    private final Roaring64Bitmap firstItemParents = new Roaring64Bitmap();
+
+    private final Roaring64Bitmap tenthItemParents = new Roaring64Bitmap();
     private boolean isPossible = true;
 
-    /** Records the field from {@code start} up to {@code end}. One such as 1.05 or -1.5 shows that the column has amounts. */
+    /** Records the field from {@code start} up to {@code end}. One such as 2.00, -1.5 or 1,000.5 shows that the column has amounts. */
     void observeValue(byte[] bytes, int start, int end) {
-        for (int offset = start; isPossible && offset < end; offset++) {
-            if (bytes[offset] == '.') {
-                String number = new String(bytes, start, end - start, UTF_8).strip();
-                isPossible = OUTLINE_NUMBER.matcher(number).matches();
-                if (number.endsWith(".1") || number.endsWith(".10")) {
-                    firstAndTenthItems.add(number);
-                }
+        if (!isPossible) {
+            return;
+        }
+        long parent = -1;
+        long number = 0;
+        int digitCount = 0;
+        boolean isPlain = true;
+        for (int offset = start; offset < end; offset++) {
+            if (bytes[offset] >= '0' && bytes[offset] <= '9') {
+                isPlain &= ++digitCount <= MAX_PARENT_DIGITS;
+                number = isPlain ? number * 10 + bytes[offset] - '0' : 0;
+            } else if (bytes[offset] == '.' && parent < 0) {
+                parent = number;
+                number = 0;
+                digitCount = 0;
+            } else {
+                isPlain &= bytes[offset] == ' ';
             }
+        }
+        if (parent < 0) {
+            return;
+        }
+        isPossible = isPlain && digitCount <= MAX_ITEM_DIGITS && (number > 0 || digitCount == 1);
+        if (number == 1 && digitCount == 1) {
+            firstItemParents.addLong(parent);
+        } else if (number == 10 && digitCount == 2) {
+            tenthItemParents.addLong(parent);
         }
     }
 
+    /** Adds what another file has in the same column. */
+    void addEvidence(OutlineEvidence other) {
+        isPossible &= other.isPossible;
+        firstItemParents.or(other.firstItemParents);
+        tenthItemParents.or(other.tenthItemParents);
+    }
+
     boolean isOutline() {
-        return isPossible && firstAndTenthItems.stream().anyMatch(item -> firstAndTenthItems.contains(item + "0"));
+        return isPossible && Roaring64Bitmap.intersects(firstItemParents, tenthItemParents);
     }
 }

@@ -25,6 +25,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -53,9 +54,13 @@ final class ParquetColumn {
     /** INT96 does not say whether it has a zone. Writers store an instant in UTC, so {@code --time-zone} does not apply. */
     DataType getTypeFor(DataType targetType) {
         boolean isInstant = schema.type() == PhysicalType.INT96
-                && type.equals(leafType)
-                && targetType.kind() == TypeKind.TIMESTAMPTZ;
-        return isInstant ? DataType.TIMESTAMPTZ : type;
+                && Objects.requireNonNullElse(targetType.elementType(), targetType)
+                                .kind()
+                        == TypeKind.TIMESTAMPTZ;
+        if (!isInstant) {
+            return type;
+        }
+        return type.equals(leafType) ? DataType.TIMESTAMPTZ : DataType.ofArray(DataType.TIMESTAMPTZ);
     }
 
     /** Returns the reader's current batch. {@code locator} describes a row index. */

@@ -46,6 +46,7 @@ final class ParquetFile implements SourceFile {
         this.context = context;
         try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
             FileSchema fileSchema = reader.getFileSchema();
+            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata());
             Map<String, TimeUnit> durationUnits =
                     ArrowDurations.findUnits(reader.getFileMetaData().keyValueMetadata());
             for (ColumnSchema schema : fileSchema.getColumns()) {
@@ -155,10 +156,7 @@ final class ParquetFile implements SourceFile {
         if (source.equals(type) || isExactWidening || type.getRepresentation() == Representation.TEXT) {
             return null;
         }
-        boolean isNumber = isExactNumber(type) || type.getRepresentation() == Representation.DOUBLE;
-        return isNumber && source.kind() != TypeKind.TEXT
-                ? new FieldConverter(target, DecimalMark.POINT, /* isVerbatim= */ false, context)
-                : FieldConverter.createForText(target, context);
+        return FieldConverter.createForValues(source, target, context);
     }
 
     private static boolean isExactNumber(DataType type) {

@@ -59,6 +59,14 @@ record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext 
     }
 
     @Override
+    public OutlineEvidence getOutlineEvidence(int columnIndex) {
+        int partitionIndex = columnIndex - file.getColumns().size();
+        return partitionIndex < 0
+                ? file.getOutlineEvidence(columnIndex)
+                : ColumnProfile.ofValue(partitions.get(partitionIndex).value()).outline;
+    }
+
+    @Override
     public List<DataType> getBatchTypes(List<CopyColumn> targets) {
         int storedCount = targets.size() - partitions.size();
         return Stream.concat(

@@ -23,6 +23,11 @@ interface SourceFile {
     /** Returns the columns with the types for a new table. The type of a column without values is unknown. */
     List<CopyColumn> getColumns();
 
+    /** Returns what the text of the column at {@code columnIndex} shows of codes. */
+    default OutlineEvidence getOutlineEvidence(int columnIndex) {
+        return new OutlineEvidence();
+    }
+
     /**
      * Returns the column types of the batches that {@link #readBatches} produces.
      *

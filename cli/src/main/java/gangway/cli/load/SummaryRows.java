@@ -1,13 +1,37 @@
 package gangway.cli.load;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Refuses the total and subtotal rows of a report, which would count its amounts twice. */
+/** Refuses the total and subtotal rows of a report, which would count its amounts twice, and its rule lines. An instance serves one file. */
 final class SummaryRows {
     private static final Pattern LABEL = Pattern.compile(
-            "(?iU)\\b((sub|sous)?-?tota(a?l|ls|le|ux)|sum|somme|suma|(zwischen|end)?summe|(ins)?gesamt\\w*)\\b");
+            "(?iU)\\b((sub|sous|grand)?-?tota(a?l|ls|le|ux)|sum|somme|suma|(zwischen|end)?summe|(ins)?gesamt\\w*)\\b");
     private static final Pattern LETTER = Pattern.compile("\\pL");
+
+    private static final Pattern RULE_LINE = Pattern.compile("(?=.*(--|==))[-=+ ]*+");
+
+    /** First fields, in lower case, that mark a last row as a total whatever its amounts, which may be rounded or partial. */
+    private static final ImmutableSet<String> TOTAL_LABELS = ImmutableSet.of(
+            "total",
+            "totals",
+            "grand total",
+            "grandtotal",
+            "subtotal",
+            "summe",
+            "gesamt",
+            "gesamtsumme",
+            "gesamtergebnis");
+
+    /** First fields that mark it only together with a sum. */
+    private static final ImmutableSet<String> SUM_LABELS = ImmutableSet.of("", "all", "ergebnis");
+
+    private static final int MAX_LABEL_BYTES = 20;
 
     /** The sum of a column's numbers so far. */
     static final class RunningSum {
@@ -35,13 +59,41 @@ final class SummaryRows {
         }
     }
 
-    private SummaryRows() {}
+    private final Set<String> seenLabels = new HashSet<>();
+
+    /** Null unless the latest row is a total if it turns out to be the last. */
+    private @Nullable LoadException lastRowError;
+
+    /** Records the current record, which {@code profiles} have observed. A label that an earlier row has too is data. */
+    void observeRow(CsvRecords records, List<ColumnProfile> profiles) {
+        lastRowError = null;
+        if (records.getEnd(0) - records.getStart(0) > MAX_LABEL_BYTES) {
+            return;
+        }
+        String label = Ascii.toLowerCase(records.getField(0).strip());
+        boolean isTotalLabel = TOTAL_LABELS.contains(label);
+        if ((isTotalLabel || SUM_LABELS.contains(label))
+                && seenLabels.add(label)
+                && profiles.stream()
+                        .anyMatch(profile ->
+                                isTotalLabel ? profile.hasNumbers() : profile.hasSumOnLine(records.getLineNumber()))) {
+            lastRowError = createError(
+                    records.getLocation(), String.join(" ", records.getFields()).strip());
+        }
+    }
+
+    void requireLastDataRow() throws LoadException {
+        if (lastRowError != null) {
+            throw lastRowError;
+        }
+    }
 
     /**
      * Checks the current record, which {@code profiles} have observed. A label alone does not mark a summary, because
      * Total may be a customer. It takes two of these: a label, a sum of the rows above, and an irregular row.
      */
     static void requireDataRow(CsvRecords records, List<ColumnProfile> profiles) throws LoadException {
+        requireNoRuleLine(records);
         long lineNumber = records.getLineNumber();
         boolean hasSum = false;
         boolean isIrregular = records.isMissing(0);
@@ -66,6 +118,19 @@ final class SummaryRows {
         String row = String.join(" ", fields).strip();
         if (LABEL.matcher(row).find() && profiles.stream().anyMatch(ColumnProfile::startsWithSum)) {
             throw createError(location, row);
+        }
+    }
+
+    /** Refuses a line of dashes, such as sqlcmd writes below the header. */
+    private static void requireNoRuleLine(CsvRecords records) throws LoadException {
+        byte firstByte = records.getBytes()[records.getStart(0)];
+        if (records.isMissing(0) || (firstByte != '-' && firstByte != '=')) {
+            return;
+        }
+        String row = String.join(" ", records.getFields()).strip();
+        if (RULE_LINE.matcher(row).matches()) {
+            throw new LoadException("%s: %s looks like a rule line; remove it, or use COPY if it is data"
+                    .formatted(records.getLocation(), LoadException.quoteText(row)));
         }
     }
 

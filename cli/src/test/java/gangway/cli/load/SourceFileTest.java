@@ -3,6 +3,7 @@ package gangway.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.SessionValues;
@@ -10,6 +11,7 @@ import gangway.expression.text.OutputBuffer;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -25,11 +27,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SourceFileTest {
@@ -63,7 +67,16 @@ class SourceFileTest {
             a;b~1,234;2,5 => => a numeric(38,3), b numeric(38,1) / 1.234|2.5
             id,lat~1,53.551 => => id bigint, lat numeric(38,3) / 1|53.551
             a,b,c,d,e~0901.21,NO,01-15-03,NAN,+49 => => a text, b text, c text, d text, e text / 0901.21|NO|01-15-03|NAN|+49
-            a,b,c~1.1,1.1,1.5~1.10,1.10,1.50~2,1.05,2.10 => => a text, b numeric(38,2), c numeric(38,2) / 1.1|1.10|1.50 / 1.10|1.10|1.50 / 2|1.05|2.10
+            a,b,c~1.1,1.1,1.5~1.10,1.10,1.50~2,2.00,2.10 => => a text, b numeric(38,2), c numeric(38,2) / 1.1|1.10|1.50 / 1.10|1.10|1.50 / 2|2.00|2.10
+            a,b,c~1.1,41000.1,1.1~1.10,41000.10,1.10~1.01,7,-2.5 => => a text, b text, c numeric(38,2) / 1.1|41000.1|1.10 / 1.10|41000.10|1.10 / 1.01|7|-2.50
+            id,size~1,"5"" pipe"~2,""\"Big"" Joe"~3,""\"" => => id bigint, size text / 1|5" pipe / 2|"Big" Joe / 3|"
+            a,b~24-Jan-31,31 Jan 2024 => --date-order=YMD => a date, b date / 2024-01-31|2024-01-31
+            a,b~24-Jan-31,x => --date-order=DMY => a date, b text / 2031-01-24|x
+            id,name,n~1,a,5~,,~(1 rows affected),, => => id bigint, name text, n bigint / 1|a|5
+            code,city~A,Berlin~-,-~B,-- => => code text, city text / A|Berlin / -|- / B|--
+            name,n~Total,5~Elm,7~Total,1 => => name text, n bigint / Total|5 / Elm|7 / Total|1
+            lane,rate~HAM,5~RTM,6~All,7 => => lane text, rate bigint / HAM|5 / RTM|6 / All|7
+            name,unit,n~,kg,1~Elm,kg,2~,kg,3 => => name text, unit text, n bigint / \\N|kg|1 / Elm|kg|2 / \\N|kg|3
             a;b;c~-01,5;4010-10-01;192.168.100.200 => => a text, b text, c text / -01,5|4010-10-01|192.168.100.200
             id,zip~1,="01067"~2,="20095" => => id bigint, zip text / 1|01067 / 2|20095
             Report,,~Period:,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
@@ -97,6 +110,13 @@ class SourceFileTest {
             n,name~10.0,Elm~20.0,Oak~30.0,Total => line 4: "30.0 Total" looks like a summary row
             name,n~Total,30~Elm,10~Oak,20 => line 2: "Total 30" looks like a summary row
             name,n~Elm,10~Oak,-10~Total,0 => line 4: "Total 0" looks like a summary row
+            name,n~Elm,33~Oak,33~Ash,33~Total,100 => line 5: "Total 100" looks like a summary row
+            name,n~Elm,10~Oak,20~GrandTotal,30 => line 4: "GrandTotal 30" looks like a summary row
+            name,n~Elm,10~Oak,20~All,30 => line 4: "All 30" looks like a summary row
+            name,n~Elm,10~Oak,20~Ergebnis,30~(3 rows) => line 4: "Ergebnis 30" looks like a summary row
+            name,unit,n~Elm,EUR,10~Oak,EUR,20~,EUR,30 => line 4: "EUR 30" looks like a summary row
+            code,city~----,----~A,Berlin => line 2: "---- ----" looks like a rule line
+            a,b~1,"x" "y" => line 2: text follows the closing quote
             Freight report~~customer~Acme~Elm => the header could be line 1 or line 3
             name,n~Elm,1~Oak,2~,3 => line 4: "3" looks like a summary row
             a,b~01/02/2024,13/02/2024 => pass --date-order
@@ -136,6 +156,7 @@ class SourceFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             $1.50~ $-  ~2 | NUMERIC | 1.50 / 0 / 2
             12.5%~7% | NUMERIC | 0.125 / 0.07
+            2024-01-31 10:00:00 +02:00~2024-01-31 10:00 Europe/Berlin | TIMESTAMPTZ | 2024-01-31 08:00:00+00 / 2024-01-31 09:00:00+00
             0.10000000000000001 | DOUBLE | 0.1
             2024-01-31 23:59:59.9999999 | TIMESTAMP | 2024-01-31 23:59:59.999999
             """)
@@ -150,6 +171,8 @@ class SourceFileTest {
             24.000 | INTEGER | pass --decimal-mark
             16777217 | REAL | cannot hold 8 significant digits
             36 | INTERVAL | needs a unit
+            2024-01-31 10:00:00 UTC+02:00 | TIMESTAMPTZ | has two readings
+            2024-01-31 10:00 GMT-2 | TIMESTAMPTZ | has two readings
             2024-01-31 10:00+02 | TIMESTAMP | cannot hold an offset
             """)
     void refusesCsvValueThatTheTableWouldChange(String lines, TypeKind kind, String expectedMessage) {
@@ -276,6 +299,10 @@ class SourceFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             double | 3.0 | INTEGER | | 3
+            float | 1073741824 | BIGINT | | 1073741824
+            float | 1073741824 | DOUBLE | | 1073741824
+            double | 1152921504606846976 | BIGINT | | 1152921504606846976
+            float | 0.1 | NUMERIC | --decimal-mark=COMMA | 0.10
             varchar | 1.234,0 | INTEGER | --decimal-mark=COMMA | 1234
             varchar | 01/02/2024 | DATE | --date-order=DMY | 2024-02-01
             varchar | 2024-01-02 00:00 | DATE | | 2024-01-02
@@ -325,6 +352,103 @@ class SourceFileTest {
         assertThatThrownBy(() -> formatRows(
                         file, List.of(new CopyColumn("v", DataType.ofArray(DataType.ofNumeric(4, 1)), true))))
                 .hasMessageContaining("cannot hold 2 fractional digits");
+    }
+
+    @Test
+    void appliesTextOptionsOnlyToListsOfText() throws IOException, SQLException {
+        SourceFile file = openFile(
+                writeParquet("SELECT [1.234::double] AS a, ['1,234'] AS b, [1073741824::float] AS c", "snappy"),
+                "--decimal-mark=COMMA");
+        DataType type = DataType.ofArray(DataType.ofNumeric(14, 3));
+
+        assertThat(formatRows(
+                        file,
+                        Stream.of("a", "b", "c")
+                                .map(name -> new CopyColumn(name, type, true))
+                                .toList()))
+                .endsWith("{1.234}|{1.234}|{1073741824.000}");
+    }
+
+    /** PyArrow wrote a list with noon of 2024-01-01. */
+    @Test
+    void readsInt96ListAsUtc() throws IOException {
+        SourceFile file = openFile(Path.of("src/test/resources/load/int96_list.parquet"), "--time-zone=Asia/Tokyo");
+
+        assertThat(formatRows(file, List.of(new CopyColumn("at", DataType.ofArray(DataType.TIMESTAMPTZ), true))))
+                .contains("2024-01-01 12:00:00+00");
+    }
+
+    /** pandas 3 wrote the files with PyArrow. */
+    @Test
+    void refusesValuesThatOnlyPandasMetadataHas() throws IOException {
+        Path resources = Path.of("src/test/resources/load");
+
+        assertThatThrownBy(() -> readFile(resources.resolve("range_index.parquet"), null))
+                .hasMessageContainingAll("range_index.parquet", "index \"id\"", "reset_index");
+        assertThatThrownBy(() -> readFile(resources.resolve("periods.parquet"), null))
+                .hasMessageContainingAll("periods.parquet", "column \"month\"", "period");
+        assertThat(readFile(resources.resolve("default_index.parquet"), null)).isEqualTo("weight bigint / 5 / 6");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TX3: Hardwood refuses the padding after a page's values",
+            withExceptions = LoadException.class)
+    void readsParquetThatFastparquetWrote() throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet.parquet"), null))
+                .isEqualTo("id bigint, name text / 1|a / 2|b");
+    }
+
+    @Test
+    void refusesGzipFileThatIsDamagedAtAnyOffset() throws IOException {
+        byte[] firstMember = compressText("id,name\n1,a\n");
+        byte[] bytes = Bytes.concat(firstMember, compressText("2,b\n"));
+        Path path = Files.write(directory.resolve("data.csv.gz"), bytes);
+        assertThat(readFile(path, null)).isEqualTo("id bigint, name text / 1|a / 2|b");
+
+        for (int length = 0; length < bytes.length; length++) {
+            // The first member alone is a valid file.
+            if (length != firstMember.length) {
+                Files.write(path, Arrays.copyOf(bytes, length));
+                assertThatThrownBy(() -> readFile(path, null), "cut after %s bytes", length)
+                        .hasMessageContainingAll("data.csv.gz", "gzip data is damaged or incomplete");
+            }
+        }
+        bytes[firstMember.length] ^= 1;
+        Files.write(path, bytes);
+        assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("gzip data is damaged or incomplete");
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            a.csv => id,code~1,1.1 => b.csv => id,code~2,1.10 => id bigint, code text
+            a.csv => id,code~1,1.1 => b.csv => id,code~2,1.10~3,2.00 => id bigint, code numeric(38,2)
+            code=1.1/a.csv => id,n~1,1 => code=1.10/a.csv => id,n~2,2 => id bigint, n bigint, code text
+            a.csv => id,Ship Date~1,2024-01-31 => b.csv => id,ShipDate~2,2024-02-29 => id bigint, ship_date date
+            a.csv => id,ship_date~1,x => b.csv => ship_date,shipdate~y,2 => id bigint, ship_date text, shipdate bigint
+            a.csv => Margin $,Margin %~1,2 => b.csv => id,Margin %~3,4.5 => Margin $ bigint, Margin % numeric(38,1), id bigint
+            """)
+    void infersColumnsFromAllFiles(
+            String firstName, String firstLines, String secondName, String secondLines, String expected)
+            throws IOException {
+        for (Map.Entry<String, String> file :
+                Map.of(firstName, firstLines, secondName, secondLines).entrySet()) {
+            Files.createDirectories(directory.resolve(file.getKey()).getParent());
+            Files.writeString(directory.resolve(file.getKey()), file.getValue().replace('~', '\n'));
+        }
+
+        assertThat(ColumnMatching.mergeColumns(openFiles(directory, null)).stream()
+                        .map(column -> column.name() + " " + column.type())
+                        .collect(Collectors.joining(", ")))
+                .isEqualTo(expected);
     }
 
     @Test
