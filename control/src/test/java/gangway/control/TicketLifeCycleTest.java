@@ -294,6 +294,28 @@ final class TicketLifeCycleTest {
     }
 
     @Test
+    void countsOnlyLostLeasesAgainstTheAttemptsOfADetachedTicket() {
+        second.setConnected(false);
+        long ticketId = first.submitTicket(createRequest("a", null, true, true), 1);
+        for (int count = 0; count < 20; count++) {
+            first.releaseTicket(
+                    ticketId,
+                    List.of(),
+                    new Outcome.Retry(Demand.fromVector(ResourceVector.of(1)), ControlFixture.WORKER_LOST));
+        }
+
+        for (int lossCount = 0; lossCount < TicketRegistry.MAX_ATTEMPT_COUNT; lossCount++) {
+            assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);
+            first.setConnected(false);
+            cluster.advanceTime(EXPIRY_MILLIS);
+            first.setConnected(true);
+            cluster.advanceTime(2_000);
+            first.updatePlans(1);
+        }
+        assertThat(cluster.getState(ticketId)).isEqualTo(TicketState.FAILED);
+    }
+
+    @Test
     void keepsDetachedTicketQueuedUntilTheWorkersStart() {
         long holder = first.submitRead("a", 4, 4);
         long ticketId = first.submitTicket(createRequest("a", null, false, true), 4, 4);

@@ -72,6 +72,7 @@ final class TicketConverter {
                 ticket.writtenRowCount(),
                 ticket.grantCatalogVersion(),
                 ticket.runMillis(),
-                ticket.grantedAtMillis());
+                ticket.grantedAtMillis(),
+                /* lostAttemptCount= */ 0);
     }
 }

@@ -2,6 +2,7 @@ package gangway.control.query;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.Outcome;
 import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
@@ -43,6 +44,7 @@ public final class RetryPolicy {
     public record Succeed() implements Action {}
 
     private final BooleanSupplier isInputReplayable;
+    private final boolean isDetached;
     private boolean mayReplaceTicket;
     private boolean isAttemptRunning;
     private boolean isResultPublished;
@@ -59,11 +61,16 @@ public final class RetryPolicy {
     /** {@code isInputReplayable} tells whether the rows that the client has sent, if any, can be read again. */
     public RetryPolicy(QueryRequest request, BooleanSupplier isInputReplayable) {
         this.isInputReplayable = isInputReplayable;
+        isDetached = request.isDetached();
         // Only a client that can't look its ticket up is unaffected by a replacement.
         mayReplaceTicket = !request.isDetached() && request.requestId() == null;
     }
 
     public void onGranted(Grant grant) {
+        if (attempt == 0) {
+            // The managers limit the attempts that preceded an adoption.
+            uncountedAttemptCount = grant.attempt() - 1;
+        }
         attempt = grant.attempt();
         isAttemptAbandoned = false;
     }
@@ -144,6 +151,10 @@ public final class RetryPolicy {
         }
         if (cancellation != null) {
             return new Fail(cancellation);
+        }
+        if (isDetached && failure != null && WriteValidator.isConflict(failure.error())) {
+            // Like a conflict at its commit, since no session repeats the statement.
+            uncountedAttemptCount++;
         }
         return switch (failure) {
             case null -> new Succeed();

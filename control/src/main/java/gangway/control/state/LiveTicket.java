@@ -36,7 +36,8 @@ public final class LiveTicket {
             @Nullable Long writtenRowCount,
             long grantCatalogVersion,
             long runMillis,
-            long grantedAtMillis) {}
+            long grantedAtMillis,
+            int lostAttemptCount) {}
 
     final QueryRequest request;
     final AdmissionRequest admission;
@@ -56,6 +57,10 @@ public final class LiveTicket {
 
     long admissionIndex;
     int attempt;
+
+    /** The attempts that ended with their coordinator's lease, or with the return of the ticket to its client. */
+    int lostAttemptCount;
+
     long admittedAtMillis;
     long cpuMillis;
     /** The cluster time of the latest grant. */
@@ -84,6 +89,7 @@ public final class LiveTicket {
         deadlineMillis = snapshot.deadlineMillis();
         admissionIndex = snapshot.admissionIndex();
         attempt = snapshot.attempt();
+        lostAttemptCount = snapshot.lostAttemptCount();
         admittedAtMillis = snapshot.admittedAtMillis();
         cpuMillis = snapshot.cpuMillis();
         runTime = new RunTime(snapshot.runMillis(), snapshot.grantedAtMillis());
@@ -137,7 +143,8 @@ public final class LiveTicket {
                 writtenRowCount,
                 grantCatalogVersion,
                 runTime.endedMillis(),
-                runTime.grantedAtMillis());
+                runTime.grantedAtMillis(),
+                lostAttemptCount);
     }
 
     private Ticket createStatus(

@@ -260,8 +260,7 @@ public final class TicketRegistry {
             } else if (hasClient) {
                 revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
             } else {
-                revokeGrant(ticket);
-                tryRequeueTicket(ticket, MAX_ATTEMPT_COUNT, TicketErrors.LEASE_EXPIRED);
+                requeueLostAttempt(ticket, TicketErrors.LEASE_EXPIRED);
             }
         }
         assignOrphans();
@@ -276,8 +275,7 @@ public final class TicketRegistry {
         for (LiveTicket ticket :
                 listTickets(candidate -> candidate.clientCoordinatorId == coordinator.getCoordinatorId())) {
             if (!ticket.admission.isQueued()) {
-                revokeGrant(ticket);
-                tryRequeueTicket(ticket, MAX_ATTEMPT_COUNT, TicketErrors.TICKET_RETURNED);
+                requeueLostAttempt(ticket, TicketErrors.TICKET_RETURNED);
             }
             if (ticket.admission.isQueued()) {
                 coordinators.sendEvent(
@@ -517,6 +515,13 @@ public final class TicketRegistry {
         ticket.admission.setUnattended(false);
         ticket.admission.setDemand(null);
         startPlanTimeout(ticket);
+    }
+
+    /** From rule version 1, attempts that ended for other reasons, such as conflicts, count only as grants. */
+    private void requeueLostAttempt(LiveTicket ticket, SqlError cause) {
+        revokeGrant(ticket);
+        boolean allowsAllGrants = context.ruleVersion > 0 && ++ticket.lostAttemptCount < MAX_ATTEMPT_COUNT;
+        tryRequeueTicket(ticket, allowsAllGrants ? MAX_GRANT_COUNT : MAX_ATTEMPT_COUNT, cause);
     }
 
     /** Queues a ticket whose grant has ended, or fails it with {@code cause} if it has no attempt left. */

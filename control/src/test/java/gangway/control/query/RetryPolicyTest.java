@@ -47,6 +47,24 @@ final class RetryPolicyTest {
     }
 
     @Test
+    void countsNeitherConflictsNorEarlierGrantsOfADetachedStatement() {
+        RetryPolicy adopted = new RetryPolicy(
+                QueryRequest.createSessionless("team", "user", "", null, "UPDATE", /* isDetached= */ true), () -> true);
+        FailureCause conflict = new FailureCause.WriteConflict(
+                new SqlError(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent update"));
+        int firstLossAttempt = 30;
+        int lastAttempt = firstLossAttempt + TicketRegistry.MAX_ATTEMPT_COUNT - 1;
+        for (int attempt = 10; attempt <= lastAttempt; attempt++) {
+            adopted.onGranted(
+                    new Grant(1, 1, attempt, 1, "team", 1, 1, ResourceVector.EMPTY, new long[0], false, 0, 0));
+            FailureCause failure = attempt < firstLossAttempt ? conflict : LOSS;
+            assertThat(adopted.onAttemptEnded(failure)).isEqualTo(new RetryPolicy.Requeue(failure));
+            assertThat(adopted.createRetry(null, failure.error()) instanceof Outcome.Retry)
+                    .isEqualTo(attempt < lastAttempt);
+        }
+    }
+
+    @Test
     void countsAnUnusedGrantOnlyAgainstTheGrantLimit() {
         for (int attempt = 1; attempt <= TicketRegistry.MAX_GRANT_COUNT; attempt++) {
             policy.onGranted(new Grant(1, 1, attempt, 1, "team", 1, 1, ResourceVector.EMPTY, new long[0], false, 0, 0));
