@@ -261,8 +261,10 @@ final class QueryExecution implements Attempt.Listener {
                 releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(plans.getDemand(), PLAN_INVALID));
                 return;
             }
-            handle.setReadSet(new ReadSet(
-                    specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
+            long version =
+                    specification.transaction().selectBase(committedCatalog).version();
+            handle.setReadSet(
+                    new ReadSet(splits == null ? version : splits.startAttempt(plan, catalog, version), plan.tables()));
             Attempt next = new Attempt(
                     services,
                     grant,
@@ -270,9 +272,6 @@ final class QueryExecution implements Attempt.Listener {
                     catalog,
                     specification.createSpool(services.spoolSpace(), grant.hasSpacePriority()),
                     this);
-            if (splits != null) {
-                splits.startAttempt(plan, catalog);
-            }
             startNextRun(next);
             attempt = next;
             retries.onAttemptStarted();

@@ -41,6 +41,7 @@ final class SplitSequence implements AutoCloseable {
     private SplitProgress<ResultSpool> progress;
     private @Nullable SplittablePlan plan;
     private @Nullable Catalog readCatalog;
+    private long readVersion;
     private @Nullable ResultSpool runningOutput;
     private long splitStartMillis;
     private boolean isAbandoned;
@@ -52,8 +53,12 @@ final class SplitSequence implements AutoCloseable {
         progress = new SplitProgress<>(lostMillis);
     }
 
-    /** Keeps the finished splits if they fit the new attempt's plan, and its catalog still has the writes that they read. */
-    void startAttempt(DistributedPlan newPlan, Catalog catalog) {
+    /**
+     * Keeps the finished splits if they fit the new attempt's plan, and its catalog still has the writes that they read.
+     * Returns the committed version that the splits read: {@code committedVersion}, on which {@code catalog} is based, or
+     * that of an earlier attempt.
+     */
+    long startAttempt(DistributedPlan newPlan, Catalog catalog, long committedVersion) {
         SplittablePlan previousPlan = plan;
         plan = isAbandoned ? null : SplittablePlan.findCut(newPlan, catalog);
         if (plan == null
@@ -62,7 +67,9 @@ final class SplitSequence implements AutoCloseable {
                 || !hasAllWrites(catalog, requireNonNull(readCatalog), newPlan)) {
             close();
             readCatalog = catalog;
+            readVersion = committedVersion;
         }
+        return readVersion;
     }
 
     /** Returns what the attempt runs next, which is {@code wholePlan} if the statement can't be split. */
