@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -256,14 +257,47 @@ final class TicketApiTest {
         assertThat(sendRequest("PUT", "/v1/queries/1").statusCode()).isEqualTo(405);
     }
 
-    /** Submits {@code sql} with its own text as the request id, and returns the ticket id. */
-    private static long submitQuery(String sql) throws Exception {
-        HttpResponse<String> response = cluster.sendHttp(
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void refusesAnotherStatementWithAUsedRequestId(int commentLength) throws Exception {
+        String table = "charges_" + commentLength;
+        cluster.executeSql(
+                "CREATE TABLE " + table + " (id int)",
+                "GRANT INSERT ON " + table + " TO finance",
+                "ALTER TEAM finance PAUSE");
+        String prefix = "/*" + "x".repeat(commentLength) + "*/ INSERT INTO " + table;
+        String sql = prefix + " VALUES (1)";
+        JsonNode ticketId = parseBody(postQuery(sql, table)).required("ticket_id");
+
+        HttpResponse<String> whileQueued = postQuery(prefix + " VALUES (2)", table);
+        cluster.executeSql("ALTER TEAM finance RESUME");
+        waitUntilAsserted(() ->
+                assertThat(sendRequest("GET", "/v1/queries/" + ticketId).body()).contains("\"state\":\"succeeded\""));
+
+        for (HttpResponse<String> response : List.of(
+                whileQueued,
+                postQuery(prefix + " VALUES (2)", table),
+                postQuery(prefix + " VALUES (missing)", table),
+                postQuery("SELECT 1", table))) {
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(409);
+            assertThat(parseBody(response).at("/error/sqlstate").asString()).isEqualTo("23505");
+        }
+        assertThat(parseBody(postQuery(sql, table)).get("ticket_id")).isEqualTo(ticketId);
+        assertThat(cluster.queryRows("TABLE " + table)).containsExactly("1");
+    }
+
+    private static HttpResponse<String> postQuery(String sql, String requestId) throws Exception {
+        return cluster.sendHttp(
                 0,
                 TEAM,
                 "POST",
                 "/v1/queries",
-                JsonMapper.shared().writeValueAsString(Map.of("sql", sql, "request_id", sql)));
+                JsonMapper.shared().writeValueAsString(Map.of("sql", sql, "request_id", requestId)));
+    }
+
+    /** Submits {@code sql} with its own text as the request id, and returns the ticket id. */
+    private static long submitQuery(String sql) throws Exception {
+        HttpResponse<String> response = postQuery(sql, sql);
         assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
         return parseBody(response).get("ticket_id").asLong();
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
 import gangway.control.state.TicketHistory;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
@@ -76,5 +78,20 @@ class RequestRetentionTest {
         SqlError error =
                 coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error();
         return error == null ? null : error.state();
+    }
+
+    @Test
+    void keepsTheStatementHashOfACommitWhoseSubmissionIsForgotten() {
+        RequestKey key = new RequestKey("ana", 0, "hashed");
+        coordinator.performEffects(coordinator.controller.commitTransaction(
+                coordinator.controller.allocateId(), List.of(), List.of(), RequestRecord.createDetached("a", key, 42)));
+        assertThat(commitRequest("a", "unhashed")).isNull();
+
+        cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
+
+        assertThat(coordinator.readState(new ReadRequest.GetStatementHash(key, 1)))
+                .isEqualTo(new ReadResult.StatementHash(42));
+        assertThat(coordinator.readState(new ReadRequest.GetStatementHash(new RequestKey("ana", 0, "unhashed"), 2)))
+                .isEqualTo(new ReadResult.StatementHash(0));
     }
 }

@@ -12,6 +12,9 @@ public sealed interface ReadRequest {
     /** Returns {@link ReadResult.Tickets} with at most one element. */
     record GetTicketOfRequest(RequestKey key) implements ReadRequest {}
 
+    /** Returns the {@link ReadResult.StatementHash} of a detached ticket with the request id {@code key}. */
+    record GetStatementHash(RequestKey key, long ticketId) implements ReadRequest {}
+
     /** Returns {@link ReadResult.CommittedRequest}. */
     record GetCommittedRequest(RequestKey key) implements ReadRequest {}
 

@@ -35,6 +35,9 @@ public sealed interface ReadResult {
     /** {@code request} is null if no transaction has committed with the id. */
     record CommittedRequest(@Nullable RequestRecord request) implements ReadResult {}
 
+    /** {@code hash} is that of the ticket's request, or 0 if the release that stored the ticket did not keep it. */
+    record StatementHash(long hash) implements ReadResult {}
+
     record Reservations(List<Reservation> reservations) implements ReadResult {}
 
     /** The sum of the granted vectors of each team that has any. */

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,8 @@ public final class RequestRegistry {
 
     /**
      * Returns the ticket that answers {@code request}, or null if it needs a new one. A detached statement gets the ticket
-     * of its request id, whatever that was. A connection's read gets only that of the same statement, unless it failed.
+     * of its request id, whose statement the coordinator then compares with its own. A connection's read gets only that
+     * of the same statement, unless it failed.
      */
     @Nullable
     Long findTicketToJoin(QueryRequest request) {
@@ -165,6 +167,18 @@ public final class RequestRegistry {
         return finished != null && finished.isDetached() && findFinishedTicket(finished.ticketId()) != null
                 ? finished.ticketId()
                 : null;
+    }
+
+    /** Returns the statement hash of the detached ticket {@code ticketId} with {@code key}, or 0 if it is unknown. */
+    long findStatementHash(RequestKey key, long ticketId) {
+        RequestRecord committed = findCommittedRequest(key);
+        return Stream.concat(
+                        unfinishedSubmissionsByKey.get(key).stream(),
+                        Stream.ofNullable(finishedSubmissionsByKey.get(key)))
+                .filter(submission -> submission.ticketId() == ticketId)
+                .mapToLong(Submission::statementHash)
+                .findFirst()
+                .orElse(committed == null ? 0 : committed.findDetachedHash());
     }
 
     @Nullable

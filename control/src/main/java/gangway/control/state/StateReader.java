@@ -41,6 +41,8 @@ record StateReader(
         return switch (request) {
             case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
             case ReadRequest.GetTicketOfRequest(RequestKey key) -> readTicket(tickets.requests.findTicketId(key));
+            case ReadRequest.GetStatementHash(RequestKey key, long ticketId) ->
+                new ReadResult.StatementHash(tickets.requests.findStatementHash(key, ticketId));
             case ReadRequest.GetCommittedRequest(RequestKey key) ->
                 new ReadResult.CommittedRequest(tickets.requests.findCommittedRequest(key));
             case ReadRequest.ListUnfinishedTickets() ->

@@ -11,4 +11,16 @@ public record RequestRecord(String team, List<RequestKey> keys, List<StatementRu
      * @param digest covers those statements
      */
     public record StatementRun(String tag, long endIndex, long digest) {}
+
+    /** Returns the record of a detached write. Its one run has no tag, because its ticket is the answer to a repeat. */
+    public static RequestRecord createDetached(String team, RequestKey key, long statementHash) {
+        return new RequestRecord(team, List.of(key), List.of(new StatementRun("", 1, statementHash)));
+    }
+
+    /** Returns the {@code statementHash} of {@link #createDetached}, or 0 for any other record. */
+    public long findDetachedHash() {
+        return !statements.isEmpty() && statements.getFirst().tag().isEmpty()
+                ? statements.getFirst().digest()
+                : 0;
+    }
 }

@@ -93,7 +93,7 @@ public record QuerySpecification(
     @Nullable
     RequestRecord createRequestRecord() {
         RequestKey key = request.findRequestKey();
-        return key == null ? null : new RequestRecord(request.team(), List.of(key), List.of());
+        return key == null ? null : RequestRecord.createDetached(request.team(), key, request.hashStatement());
     }
 
     @Nullable

@@ -75,6 +75,13 @@ final class TicketResource {
                 throw exception;
             }
         }
+        if (request.requestId() != null && !reader.hasSameStatement(ticket, request)) {
+            throw new HttpException(
+                    HTTP_CONFLICT,
+                    SqlState.UNIQUE_VIOLATION,
+                    "request id \"%s\" belongs to ticket %s, which has another statement; use a new id for each statement"
+                            .formatted(request.requestId(), ticket.ticketId()));
+        }
         exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticket.ticketId());
         Responses.sendJson(exchange, HTTP_ACCEPTED, formatTicket(ticket));
     }

@@ -1,11 +1,14 @@
 package gangway.coordinator.system;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterReader {
     /** Long enough for several elections. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final String ELLIPSIS = "...";
 
     private final ControlPlane controlPlane;
 
@@ -59,6 +64,23 @@ public final class ClusterReader {
                                 new RequestKey(identity.userName(), identity.userId(), requestId))),
                         identity),
                 null);
+    }
+
+    /** Returns whether {@code ticket}, which has the request id of the detached {@code request}, has its statement too. */
+    public boolean hasSameStatement(Ticket ticket, QueryRequest request) {
+        String sql = ticket.sql();
+        if (sql.equals(request.sql())) {
+            return true;
+        }
+        // A ticket has only the start of a long statement.
+        if (!sql.endsWith(ELLIPSIS) || !request.sql().regionMatches(0, sql, 0, sql.length() - ELLIPSIS.length())) {
+            return false;
+        }
+        long hash = readState(
+                        new ReadRequest.GetStatementHash(requireNonNull(request.findRequestKey()), ticket.ticketId()),
+                        ReadResult.StatementHash.class)
+                .hash();
+        return hash == 0 || hash == request.hashStatement();
     }
 
     /** Returns the team of any ticket, which is no secret, or null if the ticket does not exist. */
