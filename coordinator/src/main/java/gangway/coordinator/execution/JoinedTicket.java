@@ -26,9 +26,9 @@ final class JoinedTicket {
 
     private JoinedTicket() {}
 
-    /** Waits for the ticket of a read, and returns a copy of its result, which the caller owns. Throws its error. */
-    static ResultSpool awaitAnswer(ExecutionServices services, long ticketId, QuerySpecification specification) {
-        Ticket ticket = awaitFinishedTicket(services.controlPlane(), ticketId);
+    /** Returns a copy of the result of a finished read, which the caller owns. Throws the error of {@code ticket}. */
+    static ResultSpool copyAnswer(ExecutionServices services, Ticket ticket, QuerySpecification specification) {
+        long ticketId = ticket.ticketId();
         if (ticket.state() != TicketState.SUCCEEDED) {
             SqlError error = requireNonNull(ticket.error());
             throw new SqlException(
@@ -64,7 +64,7 @@ final class JoinedTicket {
         return Lists.transform(columns, column -> Map.entry(column.name(), column.type()));
     }
 
-    private static Ticket awaitFinishedTicket(ControlPlane controlPlane, long ticketId) {
+    static Ticket awaitFinishedTicket(ControlPlane controlPlane, long ticketId) {
         while (true) {
             List<Ticket> tickets = Blocking.awaitFuture(
                             controlPlane.readState(new ReadRequest.GetTicket(ticketId), ReadResult.Tickets.class))

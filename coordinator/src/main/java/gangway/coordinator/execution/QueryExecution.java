@@ -18,9 +18,11 @@ import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.Ticket;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.result.ResultSpool;
+import gangway.coordinator.result.RetainedResults;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
@@ -312,12 +314,13 @@ final class QueryExecution implements Attempt.Listener {
         }
         joinThread = Thread.startVirtualThread(() -> {
             try {
-                ResultSpool answer = JoinedTicket.awaitAnswer(services, ticketId, specification);
+                Ticket ticket = JoinedTicket.awaitFinishedTicket(controlPlane, ticketId);
+                ResultSpool answer = JoinedTicket.copyAnswer(services, ticket, specification);
                 events.execute(() -> {
                     if (isEnded) {
                         answer.close();
                     } else {
-                        retainResult(ticketId, answer);
+                        retainResult(ticketId, ticket.attempt(), answer);
                         handle.publishSuccess(answer, null, null);
                         endQuery(null);
                     }
@@ -458,7 +461,7 @@ final class QueryExecution implements Attempt.Listener {
     private void publishSuccess(
             Attempt ended, List<Integer> unconfirmedWorkers, QueryStatistics statistics, @Nullable WriteResult write) {
         Grant grant = ended.getGrant();
-        retainResult(grant.ticketId(), ended.getSpool());
+        retainResult(grant.ticketId(), grant.attempt(), ended.getSpool());
         releaseGrant(
                 grant,
                 unconfirmedWorkers,
@@ -558,7 +561,7 @@ final class QueryExecution implements Attempt.Listener {
         var _ = spool.appendPages(
                 batches.stream().map(encoder::encodeBatch).toList(),
                 batches.stream().mapToLong(Batch::rowCount).sum());
-        retainResult(grant.ticketId(), spool);
+        retainResult(grant.ticketId(), grant.attempt(), spool);
         boolean isWrite = specification.request().isWrite();
         releaseGrant(grant, List.of(), 0, new Outcome.Succeeded(isWrite ? 0L : null));
         if (isWrite) {
@@ -573,9 +576,10 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     /** Must precede the release, because a client may ask for the result as soon as the ticket has succeeded. */
-    private void retainResult(long ticketId, ResultSpool spool) {
+    private void retainResult(long ticketId, int attemptNumber, ResultSpool spool) {
         if (specification.retainsResult() && !specification.request().isWrite()) {
-            services.retainedResults().retainResult(ticketId, specification.columns(), spool);
+            services.retainedResults()
+                    .retainResult(new RetainedResults.Key(ticketId, attemptNumber), specification.columns(), spool);
         }
     }
 

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ public final class ResultTransfer {
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
     /** Asks a coordinator to copy a result from the sender. The reply is the request. */
-    record CopyResult(long ticketId, String team) {}
+    record CopyResult(RetainedResults.Key key, String team) {}
 
     private final RpcEndpoint endpoint;
     private final ControlPlane controlPlane;
@@ -55,22 +55,17 @@ public final class ResultTransfer {
         if (writtenRowCount != null) {
             return new TicketResult(_ -> new RetainedResults.Chunk(List.of(), writtenRowCount, List.of(), true));
         }
-        String owner = ticket.coordinatorAddress();
-        TicketResult result = owner == null ? null : findResult(NodeAddress.parse(owner), ticket.ticketId());
-        return result != null
-                ? result
-                : listCoordinators(
-                                coordinator -> !coordinator.identity().address().equals(owner))
-                        .stream()
-                        .flatMap(holder -> Stream.ofNullable(findResult(holder, ticket.ticketId())))
-                        .findFirst()
-                        .orElse(null);
+        try {
+            return new TicketResult(new ChunkFetcher(ticket));
+        } catch (SqlException _) {
+            return null;
+        }
     }
 
     /** Starts with the newest results, which their clients are least likely to have read. */
     public void handOverResults(Duration timeout) {
         long deadlineMillis = NodeTimer.readClockMillis() + timeout.toMillis();
-        Deque<Map.Entry<Long, String>> pendingResults =
+        Deque<Map.Entry<RetainedResults.Key, String>> pendingResults =
                 new ArrayDeque<>(results.listResults().entrySet());
         Deque<NodeAddress> recipients = new ArrayDeque<>(
                 pendingResults.isEmpty() ? List.of() : listCoordinators(coordinator -> !coordinator.isDraining()));
@@ -89,11 +84,11 @@ public final class ResultTransfer {
     }
 
     private CopyResult copyResult(NodeAddress holder, CopyResult request) {
-        TicketResult result = fetchResult(holder, request.ticketId());
+        TicketResult result = new TicketResult(pageIndex -> fetchChunk(holder, request.key(), pageIndex));
         try (ResultSpool spool = ResultSpool.createShared(space, request.team())) {
             result.copyTo(spool);
             spool.markComplete();
-            results.retainResult(request.ticketId(), result.getColumns(), spool);
+            results.retainResult(request.key(), result.getColumns(), spool);
         }
         return request;
     }
@@ -109,29 +104,53 @@ public final class ResultTransfer {
                 .toList();
     }
 
-    private @Nullable TicketResult findResult(NodeAddress holder, long ticketId) {
+    private RetainedResults.Chunk fetchChunk(NodeAddress holder, RetainedResults.Key key, int pageIndex) {
         try {
-            return fetchResult(holder, ticketId);
-        } catch (SqlException _) {
-            return null;
+            return TeamCarriers.callBlocking(
+                    endpoint.request(
+                            holder,
+                            new RetainedResults.ReadChunk(key, pageIndex),
+                            RetainedResults.Chunk.class,
+                            READ_TIMEOUT)::join);
+        } catch (CompletionException exception) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "could not read the result of ticket %s from %s: %s"
+                            .formatted(key.ticketId(), holder, exception.getMessage()),
+                    exception);
         }
     }
 
-    private TicketResult fetchResult(NodeAddress holder, long ticketId) {
-        return new TicketResult(pageIndex -> {
+    /** Reads from the coordinator that ran a ticket, and continues at another that has a copy if that one fails. */
+    private final class ChunkFetcher implements IntFunction<RetainedResults.Chunk> {
+        private final RetainedResults.Key key;
+        private NodeAddress holder;
+
+        ChunkFetcher(Ticket ticket) {
+            key = RetainedResults.Key.fromTicket(ticket);
+            holder = ticket.coordinatorAddress() == null
+                    ? endpoint.getLocalAddress()
+                    : NodeAddress.parse(ticket.coordinatorAddress());
+        }
+
+        @Override
+        public RetainedResults.Chunk apply(int pageIndex) {
             try {
-                return TeamCarriers.callBlocking(endpoint.request(
-                        holder,
-                        new RetainedResults.ReadChunk(ticketId, pageIndex),
-                        RetainedResults.Chunk.class,
-                        READ_TIMEOUT)::join);
-            } catch (CompletionException exception) {
-                throw new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "could not read the result of ticket %s from %s: %s"
-                                .formatted(ticketId, holder, exception.getMessage()),
-                        exception);
+                return fetchChunk(holder, key, pageIndex);
+            } catch (SqlException failure) {
+                for (NodeAddress candidate : listCoordinators(_ -> true)) {
+                    try {
+                        if (!candidate.equals(holder)) {
+                            RetainedResults.Chunk chunk = fetchChunk(candidate, key, pageIndex);
+                            holder = candidate;
+                            return chunk;
+                        }
+                    } catch (SqlException exception) {
+                        failure.addSuppressed(exception);
+                    }
+                }
+                throw failure;
             }
-        });
+        }
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.ticket.Ticket;
 import gangway.node.NodeTimer;
 import gangway.node.quota.ResourceOwner;
 import gangway.node.quota.SharedResource;
@@ -30,15 +31,26 @@ public final class RetainedResults {
     private static final long CHUNK_BYTES = 1 << 20;
     private static final int MAX_RESULT_COUNT = 100_000;
 
+    /**
+     * Identifies a result, all of whose copies have the same pages. A revoked attempt may have finished too, with other
+     * rows or another order.
+     */
+    public record Key(long ticketId, int attempt) {
+        /** Returns the key of the result of a succeeded ticket. */
+        public static Key fromTicket(Ticket ticket) {
+            return new Key(ticket.ticketId(), ticket.attempt());
+        }
+    }
+
     /** Requests the pages of a result from {@code firstPageIndex}. */
-    public record ReadChunk(long ticketId, int firstPageIndex) {}
+    public record ReadChunk(Key key, int firstPageIndex) {}
 
     /** The reply to {@link ReadChunk}. {@code rowCount} is that of the whole result. */
     public record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast)
             implements BulkMessage {}
 
     private record Entry(
-            long ticketId,
+            Key key,
             long expiryMillis,
             List<OutputColumn> columns,
             ResultSpool spool,
@@ -48,9 +60,9 @@ public final class RetainedResults {
     private final SharedResource quota;
 
     /** Oldest first. */
-    private final SequencedMap<Long, Entry> entriesByTicketId = new LinkedHashMap<>();
+    private final SequencedMap<Key, Entry> entriesByKey = new LinkedHashMap<>();
 
-    private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
+    private final SetMultimap<String, Key> keysByTeam = LinkedHashMultimap.create();
 
     public RetainedResults(SpoolSpace space) {
         this.space = space;
@@ -64,59 +76,57 @@ public final class RetainedResults {
     }
 
     /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
-    public synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
-        dropResult(ticketId);
+    public synchronized void retainResult(Key key, List<OutputColumn> columns, ResultSpool spool) {
+        dropResult(key);
         // The quota does not shrink with the free space, since results stay in memory while the disk is full.
         if (computeLimits().capacityBytes() > quota.getLimits().capacityBytes()) {
             quota.setLimits(computeLimits());
         }
         long capacityBytes = quota.getLimits().capacityBytes();
         long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
-        SharedResource.Account account =
-                quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(ticketId)));
-        Set<Long> ownTicketIds = ticketIdsByTeam.get(spool.getTeam());
+        SharedResource.Account account = quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(key)));
+        Set<Key> ownKeys = keysByTeam.get(spool.getTeam());
         // A team's latest result is kept even beyond this quota, since the spool's own quota bounds it.
-        while (!account.tryReserveRequired(byteCount) && !ownTicketIds.isEmpty()) {
-            dropResult(ownTicketIds.iterator().next());
+        while (!account.tryReserveRequired(byteCount) && !ownKeys.isEmpty()) {
+            dropResult(ownKeys.iterator().next());
         }
         spool.addReference();
-        spool.setRevocationListener(_ -> dropResult(ticketId));
+        spool.setRevocationListener(_ -> dropResult(key));
         spool.evictPages();
-        ownTicketIds.add(ticketId);
-        entriesByTicketId.put(
-                ticketId,
-                new Entry(ticketId, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, account));
+        ownKeys.add(key);
+        entriesByKey.put(
+                key, new Entry(key, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, account));
     }
 
     public synchronized void dropExpiredResults() {
         long nowMillis = NodeTimer.readClockMillis();
-        entriesByTicketId.values().stream()
+        entriesByKey.values().stream()
                 .takeWhile(entry -> entry.expiryMillis() <= nowMillis)
                 .toList()
-                .forEach(entry -> dropResult(entry.ticketId()));
+                .forEach(entry -> dropResult(entry.key()));
     }
 
-    /** Returns the team of each result by ticket id, newest first. */
-    synchronized Map<Long, String> listResults() {
+    /** Returns the team of each result by key, newest first. */
+    synchronized Map<Key, String> listResults() {
         return new LinkedHashMap<>(Maps.transformValues(
-                entriesByTicketId.reversed(), entry -> entry.spool().getTeam()));
+                entriesByKey.reversed(), entry -> entry.spool().getTeam()));
     }
 
-    private synchronized void dropResult(long ticketId) {
-        Entry entry = entriesByTicketId.remove(ticketId);
+    private synchronized void dropResult(Key key) {
+        Entry entry = entriesByKey.remove(key);
         if (entry != null) {
-            ticketIdsByTeam.remove(entry.spool().getTeam(), ticketId);
+            keysByTeam.remove(entry.spool().getTeam(), key);
             entry.account().close();
             entry.spool().close();
         }
     }
 
-    private synchronized @Nullable Entry findEntry(long ticketId) {
-        return entriesByTicketId.get(ticketId);
+    private synchronized @Nullable Entry findEntry(Key key) {
+        return entriesByKey.get(key);
     }
 
     Chunk readChunk(ReadChunk request) {
-        Entry entry = findEntry(request.ticketId());
+        Entry entry = findEntry(request.key());
         if (entry == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "the result has expired");
         }
