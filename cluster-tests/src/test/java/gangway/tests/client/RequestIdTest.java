@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 class RequestIdTest extends ClientTestBase {
     private static final String ALREADY_COMMITTED = "23505";
@@ -147,6 +148,64 @@ class RequestIdTest extends ClientTestBase {
                 ana.assertRows("TABLE pay", team);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "BEGIN; INSERT INTO report SELECT n + 1 FROM report | SELECT sum(n) FROM report",
+                "BEGIN; INSERT INTO report VALUES (2) | DECLARE c CURSOR FOR SELECT sum(n) FROM report; FETCH c",
+                "BEGIN; INSERT INTO report VALUES (2) | UPDATE report SET n = 0 WHERE n = 2",
+                "BEGIN; CREATE TABLE added (n int); INSERT INTO added VALUES (1) | SHOW TimeZone",
+                "BEGIN; CREATE TABLE added (n int); INSERT INTO added VALUES (1) | INSERT INTO added VALUES (2)",
+                "BEGIN; CREATE TABLE added AS TABLE report | TABLE added",
+                "BEGIN; CREATE TABLE added AS TABLE report | COMMIT; BEGIN",
+                "BEGIN; UPDATE report SET n = n + 1 | UPDATE report SET n = n + 10; TABLE report",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE report SET n = 2 | UPDATE report SET n = 3; TABLE report",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE report | UPDATE report SET n = 3; TABLE report"
+            })
+    void openTransactionBecomesARepeatWhenItsOriginalCommits(String firstPart, String secondPart) throws SQLException {
+        client.execute("DROP TABLE IF EXISTS added");
+        runScript(client, setId + "; " + firstPart);
+        runScript(otherClient, setId + "; " + firstPart);
+        List<String> expectedReplies = collectReplies(client, secondPart + "; COMMIT");
+        List<String> expectedRows = client.queryRows("SELECT n FROM report ORDER BY n");
+
+        assertThat(collectReplies(otherClient, secondPart + "; COMMIT")).isEqualTo(expectedReplies);
+        assertThat(client.queryRows("SELECT n FROM report ORDER BY n")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void copyContinuesAsARepeatWhenItsOriginalCommits() throws SQLException {
+        client.execute("DROP TABLE IF EXISTS added");
+        List<CopyIn> copies = new ArrayList<>();
+        for (SqlClient writer : List.of(client, otherClient)) {
+            writer.execute(setId, "BEGIN", "CREATE TABLE added (n int)");
+            copies.add(
+                    writer.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY added FROM STDIN"));
+            copies.getLast().writeToCopy(new byte[] {'7', '\n'}, 0, 2);
+        }
+        assertThat(copies.getFirst().endCopy()).isEqualTo(1);
+        client.execute("COMMIT");
+
+        assertThat(copies.getLast().endCopy()).isEqualTo(1);
+        otherClient.execute("COMMIT");
+        client.assertRows("TABLE added", "7");
+    }
+
+    /** Returns the row count of each write of {@code script}, and the first value of each query. */
+    private static List<String> collectReplies(SqlClient runner, String script) throws SQLException {
+        List<String> replies = new ArrayList<>();
+        try (Statement statement = runner.connection().createStatement()) {
+            for (String sql : Splitter.on("; ").split(script)) {
+                replies.add(
+                        statement.execute(sql) && statement.getResultSet().next()
+                                ? statement.getResultSet().getString(1)
+                                : "count " + statement.getUpdateCount());
+            }
+        }
+        return replies;
     }
 
     private void insertBatch(int middleValue) throws SQLException {

@@ -62,6 +62,7 @@ public final class Session implements AutoCloseable {
                 state,
                 queries,
                 new SessionStatements(state, queries, transactionControl, preparedStatements, portals),
+                transactionControl,
                 new WriteRecorder(state.getRequestIds(), transactionControl),
                 retry);
     }

@@ -176,11 +176,13 @@ final class SessionStatements {
             session.getTransaction().requireBlock("DECLARE CURSOR");
         }
         portals.checkNameIsFree(statement.name());
+        StatementResult.Rows rows = transactionControl.retryAsRepeat(() -> {
+            session.startDataAccess();
+            return queries.runQuery(prepared.requireQuery(), parameters);
+        });
         portals.addPortal(
                 statement.name(),
-                new Portal(
-                        prepared,
-                        queries.runQuery(prepared.requireQuery(), parameters).withBinaryFormat(statement.isBinary())),
+                new Portal(prepared, rows.withBinaryFormat(statement.isBinary())),
                 statement.isHoldable());
         return new Command("DECLARE CURSOR");
     }

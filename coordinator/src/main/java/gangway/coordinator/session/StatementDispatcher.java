@@ -24,6 +24,7 @@ import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares a statement of any kind, and passes each execution to the class that runs that kind. */
@@ -31,6 +32,7 @@ final class StatementDispatcher {
     private final SessionState session;
     private final QueryRunner queries;
     private final SessionStatements sessionStatements;
+    private final TransactionControl transactionControl;
     private final WriteRecorder recorder;
     private final AutocommitRetry retry;
 
@@ -38,8 +40,10 @@ final class StatementDispatcher {
             SessionState session,
             QueryRunner queries,
             SessionStatements sessionStatements,
+            TransactionControl transactionControl,
             WriteRecorder recorder,
             AutocommitRetry retry) {
+        this.transactionControl = transactionControl;
         this.retry = retry;
         this.recorder = recorder;
         this.session = session;
@@ -50,7 +54,7 @@ final class StatementDispatcher {
     PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
         checkTransactionStatus(statement.syntax());
         try {
-            return analyzeStatement(statement, parameterTypes);
+            return transactionControl.retryAsRepeat(() -> analyzeStatement(statement, parameterTypes));
         } catch (SqlException exception) {
             if (session.getRequestIds().getLatestId().isEmpty()) {
                 throw exception;
@@ -118,12 +122,19 @@ final class StatementDispatcher {
     }
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
-        StatementResult result = prepared.isWrite()
-                ? retry.executeWrite(
-                        prepared,
-                        () -> recorder.executeWrite(
-                                prepared, parameters, () -> dispatchStatement(prepared, parameters)))
-                : dispatchStatement(prepared, parameters);
+        Supplier<StatementResult> execution = () -> dispatchStatement(prepared, parameters);
+        StatementResult result;
+        if (prepared.isWrite()) {
+            result = retry.executeWrite(prepared, () -> recorder.executeWrite(prepared, parameters, execution));
+        } else if (prepared.syntax() instanceof SessionStatement) {
+            // These change the session, so only their parts that have tickets can run again.
+            if (!endsTransaction(prepared.syntax())) {
+                transactionControl.flushInserts();
+            }
+            result = execution.get();
+        } else {
+            result = transactionControl.retryAsRepeat(execution);
+        }
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
             StatementAuditLog.logStatement(session.getLatestIdentity(), prepared.sql());
         }
@@ -140,7 +151,7 @@ final class StatementDispatcher {
                     ? new StatementResult.Command("")
                     : queries.runStatement(prepared.query(), parameters);
         }
-        if (!endsTransaction(syntax)) {
+        if (!(syntax instanceof SessionStatement)) {
             queries.flushInserts();
         }
         return switch (syntax) {

@@ -5,12 +5,14 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.ddl.DropPlanner;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Transaction;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.sql.syntax.SessionStatement;
+import java.util.function.Supplier;
 
 /** Starts and ends a session's transactions, together with the buffered rows and portals that belong to them. */
 final class TransactionControl {
@@ -83,12 +85,64 @@ final class TransactionControl {
 
     /** Returns whether the transaction repeats a committed one. If so, what it wrote before it had its id is discarded. */
     boolean detectRepeat() {
+        boolean wasKnown = requestIds.isKnownRepeat();
         boolean isRepeat = requestIds.isRepeat();
         if (isRepeat) {
             queries.discardInserts();
             transaction.discardChanges();
+            if (!wasKnown) {
+                // The snapshot may lack the original's writes, which replace the discarded ones.
+                transaction.discardSnapshot();
+            }
         }
         return isRepeat;
+    }
+
+    /**
+     * Runs {@code action}, and runs it again as part of a repeat if a concurrent transaction has meanwhile committed one of
+     * the request ids. The first run may then have seen the writes of both, or have conflicted with the other's.
+     */
+    <T> T retryAsRepeat(Supplier<T> action) {
+        long readCount = transaction.getReadCount();
+        T result;
+        try {
+            result = action.get();
+        } catch (SqlException exception) {
+            if (!requestIds.mayBecomeRepeat() || !detectRepeatAfter(exception)) {
+                throw exception;
+            }
+            return action.get();
+        }
+        if (!requestIds.mayBecomeRepeat() || transaction.getReadCount() == readCount) {
+            return result;
+        }
+        boolean isValid = false;
+        try {
+            requestIds.invalidateChecks();
+            isValid = !detectRepeat();
+        } finally {
+            if (!isValid && result instanceof StatementResult unusedResult) {
+                unusedResult.close();
+            }
+        }
+        return isValid ? result : action.get();
+    }
+
+    /** Asks the managers again, unless {@code failure} means that the client no longer waits for them. */
+    private boolean detectRepeatAfter(SqlException failure) {
+        if (failure.getState() == SqlState.QUERY_CANCELED
+                || failure.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+            return false;
+        }
+        requestIds.invalidateChecks();
+        return detectRepeat();
+    }
+
+    void flushInserts() {
+        var _ = retryAsRepeat(() -> {
+            queries.flushInserts();
+            return true;
+        });
     }
 
     void commit() {
@@ -116,10 +170,7 @@ final class TransactionControl {
             transaction.commit(requestIds.createRecord());
             return true;
         } catch (SqlException exception) {
-            requestIds.invalidateChecks();
-            if ((exception.getState() == SqlState.UNIQUE_VIOLATION
-                            || exception.getState() == SqlState.SERIALIZATION_FAILURE)
-                    && detectRepeat()) {
+            if (detectRepeatAfter(exception)) {
                 return false;
             }
             throw exception;

@@ -12,7 +12,9 @@ import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
 import gangway.sql.syntax.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -56,7 +58,9 @@ final class WriteRecorder {
                         || statement.syntax() instanceof AdministrationStatement.AlterUser
                 ? ThreadLocalRandom.current().nextLong()
                 : requestIds.hashStatement(statement.sql(), parameters);
-        if (isRepeat()) {
+        Optional<StatementResult> outcome =
+                transactionControl.retryAsRepeat(() -> isRepeat() ? Optional.empty() : Optional.of(execution.get()));
+        if (outcome.isEmpty()) {
             return statement.syntax() instanceof DataStatement.CopyFrom copy
                     ? new StatementResult.CopyIn(
                             copy.columnNames().size(),
@@ -64,7 +68,7 @@ final class WriteRecorder {
                             new RecordedCopy(statementHash, null))
                     : new StatementResult.Command(requestIds.skipStatement(statementHash, ""));
         }
-        StatementResult result = execution.get();
+        StatementResult result = outcome.get();
         if (result instanceof StatementResult.CopyIn copy) {
             return new StatementResult.CopyIn(
                     copy.columnCount(), copy.isBinary(), new RecordedCopy(statementHash, copy.target()));
@@ -80,7 +84,7 @@ final class WriteRecorder {
         private final long statementHash;
 
         /** Null in a repeat. */
-        private final @Nullable CopyTarget target;
+        private @Nullable CopyTarget target;
 
         RecordedCopy(long statementHash, @Nullable CopyTarget target) {
             this.statementHash = statementHash;
@@ -91,22 +95,34 @@ final class WriteRecorder {
         public void writeChunk(byte[] bytes, int offset, int length) {
             highChecksum.update(bytes, offset, length);
             lowChecksum.update(bytes, offset, length);
-            if (target != null) {
-                target.writeChunk(bytes, offset, length);
-            }
+            var _ = callTarget(copy -> {
+                copy.writeChunk(bytes, offset, length);
+                return true;
+            });
         }
 
         @Override
         public long finishInput() {
             long hash = StatementDigest.combineHashes(
                     statementHash, (highChecksum.getValue() << Integer.SIZE) | lowChecksum.getValue());
-            if (target == null) {
+            Optional<Long> rowCount = callTarget(CopyTarget::finishInput);
+            if (rowCount.isEmpty()) {
                 return Long.parseLong(
                         requestIds.skipStatement(hash, COPY_TAG_PREFIX).substring(COPY_TAG_PREFIX.length()));
             }
-            long rowCount = target.finishInput();
-            requestIds.recordStatement(hash, COPY_TAG_PREFIX + rowCount);
-            return rowCount;
+            requestIds.recordStatement(hash, COPY_TAG_PREFIX + rowCount.get());
+            return rowCount.get();
+        }
+
+        /** Returns no value if the transaction is a repeat, or becomes one during {@code action}. */
+        private <T> Optional<T> callTarget(Function<CopyTarget, T> action) {
+            return transactionControl.retryAsRepeat(() -> {
+                if (requestIds.isKnownRepeat()) {
+                    close();
+                    target = null;
+                }
+                return Optional.ofNullable(target).map(action);
+            });
         }
 
         @Override

@@ -68,7 +68,7 @@ public final class RequestIds {
         return true;
     }
 
-    /** Returns whether the transaction is a repeat. It asks the managers once for each id. */
+    /** Returns whether the transaction is a repeat. It asks the managers once for each id, until {@link #invalidateChecks}. */
     public boolean isRepeat() {
         attachPendingId();
         for (String id : transactionIds) {
@@ -77,6 +77,23 @@ public final class RequestIds {
             }
         }
         return original != null;
+    }
+
+    /** Returns whether {@link #isRepeat} has returned true. */
+    public boolean isKnownRepeat() {
+        return original != null;
+    }
+
+    /** Returns whether {@link #isRepeat} has found no commit, which a concurrent transaction may have made since. */
+    public boolean mayBecomeRepeat() {
+        return original == null && !checkedIds.isEmpty();
+    }
+
+    /** Asks for the ids that the transaction already has, so that a snapshot taken next includes any commit found. */
+    void checkAttachedIds() {
+        if (!transactionIds.isEmpty()) {
+            var _ = isRepeat();
+        }
     }
 
     /** Returns whether the transaction has run or skipped a write or a schema change. */
@@ -134,7 +151,7 @@ public final class RequestIds {
         }
     }
 
-    /** Makes {@link #isRepeat} ask again, after the managers have refused the commit because of an id. */
+    /** Makes {@link #isRepeat} ask again. */
     public void invalidateChecks() {
         checkedIds.clear();
     }

@@ -162,6 +162,9 @@ public final class SessionState {
 
     /** Takes the snapshot of a {@code REPEATABLE READ} transaction, unless it has one. */
     public void startDataAccess() {
+        if (transaction.needsSnapshot()) {
+            requestIds.checkAttachedIds();
+        }
         transaction.startDataAccess(latestIdentity.team());
     }
 

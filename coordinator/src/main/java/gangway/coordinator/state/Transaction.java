@@ -91,6 +91,7 @@ public final class Transaction {
     private @Nullable Catalog overlayBase;
     private long lastSavepointId;
     private long definitionBytes;
+    private long readCount;
     private int statementCount;
     private boolean isInScript;
     private boolean hasAccessedData;
@@ -212,9 +213,14 @@ public final class Transaction {
         return hasAccessedData;
     }
 
+    boolean needsSnapshot() {
+        return !hasAccessedData
+                && settings.getValue(Setting.TRANSACTION_ISOLATION).equals(Setting.REPEATABLE_READ);
+    }
+
     /** Precedes each query, write and schema change. The first one fixes the isolation level, and takes the snapshot. */
     void startDataAccess(String teamName) {
-        if (!hasAccessedData && settings.getValue(Setting.TRANSACTION_ISOLATION).equals(Setting.REPEATABLE_READ)) {
+        if (needsSnapshot()) {
             Team team = controlPlane.getCatalog().teams().get(teamName);
             snapshot = TransactionSnapshot.takeSnapshot(
                     controlPlane,
@@ -225,7 +231,13 @@ public final class Transaction {
         hasAccessedData = true;
     }
 
+    /** Returns a counter that increases with each ticket that has delivered a result or stored a write. */
+    public long getReadCount() {
+        return readCount;
+    }
+
     public void recordRead(ReadSet reads) {
+        readCount++;
         guards.recordRead(reads);
     }
 
@@ -393,6 +405,14 @@ public final class Transaction {
         Settings currentSettings = settings;
         restoreLastSavepoint(REPEATED);
         settings = currentSettings;
+    }
+
+    /** Makes the next statement take a new snapshot, if the transaction has one. */
+    public void discardSnapshot() {
+        if (snapshot != null) {
+            forgetReads();
+            overlay = null;
+        }
     }
 
     /** Forgets what the transaction has read and changed, so that its only statement can run again. */
