@@ -1,8 +1,11 @@
 package gangway.tests.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends ClientTestBase {
@@ -134,6 +137,57 @@ class TransactionTest extends ClientTestBase {
         client.assertRows("TABLE scratch_rows", "3");
         client.execute("DISCARD TEMP");
         client.assertError("42P01", "TABLE scratch_rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "SET default_transaction_read_only = on; BEGIN; RESET ALL | transaction_read_only | on",
+                "SET default_transaction_read_only = on; BEGIN; RESET ALL; COMMIT | transaction_read_only | off",
+                "BEGIN; SET default_transaction_read_only = on | transaction_read_only | off",
+                "BEGIN; SET default_transaction_read_only = on; COMMIT | transaction_read_only | on",
+                "BEGIN READ ONLY; SET TRANSACTION READ WRITE | transaction_read_only | off",
+                "BEGIN; SET transaction_read_only = on; COMMIT AND CHAIN | transaction_read_only | on",
+                "BEGIN; SET transaction_read_only = on; ROLLBACK AND CHAIN | transaction_read_only | on",
+                "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s; COMMIT AND CHAIN | transaction_read_only | off",
+                "BEGIN; SET transaction_isolation = 'repeatable read'; COMMIT AND CHAIN | transaction_isolation | repeatable read",
+                "SET default_transaction_isolation = 'repeatable read'; BEGIN; RESET ALL | transaction_isolation | repeatable read",
+                "BEGIN; SET LOCAL app.period = 'a'; COMMIT | app.period | ``",
+                "BEGIN; SET app.period = 'a'; ROLLBACK | app.period | ``",
+                "SET app.period = 'a'; RESET app.period | app.period | ``",
+                "SET app.period = 'a'; RESET ALL | app.period | ``"
+            })
+    void settingHasTheValueOfPostgres(String script, String name, String expectedValue) throws SQLException {
+        client.execute(script.split("; "));
+
+        client.assertRows("SHOW " + name, expectedValue);
+    }
+
+    @Test
+    void readOnlyTransactionStaysReadOnly() throws SQLException {
+        client.execute("BEGIN READ ONLY", "SELECT 1");
+        client.assertError("25001", "SET TRANSACTION READ WRITE");
+        client.execute("ROLLBACK AND CHAIN", "SAVEPOINT s");
+        client.assertError("25001", "SET transaction_read_only = off");
+        client.execute("ROLLBACK AND CHAIN");
+
+        client.assertError("25006", "CREATE TABLE refused (n int)");
+    }
+
+    @Test
+    void scriptWithASyntaxErrorRunsNoStatement() throws Exception {
+        client.execute("CREATE TABLE scripted (n int)");
+        String script = "BEGIN; INSERT INTO scripted VALUES (1); COMMIT; SELECT FROM ";
+
+        try (WireClient wire = WireClient.openSession(getSqlPort(0), "admin")) {
+            assertThat(wire.runQuery(script + "FROM")).containsExactly("E:42601", "Z:I");
+            client.assertRows("TABLE scripted");
+
+            assertThat(wire.runQuery(script + "missing")).endsWith("C:COMMIT", "E:42P01", "Z:I");
+            client.assertRows("TABLE scripted", "1");
+        }
     }
 
     private void createInbox() throws SQLException {

@@ -47,6 +47,9 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
             Statement syntax = text.isQueryOrWrite()
                     ? null
                     : shiftErrorPosition(text.offset(), () -> SqlParser.parseStatement(text.text()));
+            if (syntax == null && !statements.isEmpty()) {
+                checkSyntax(text);
+            }
             String sql = switch (syntax) {
                 case AdministrationStatement.CreateUser create ->
                     "CREATE USER " + SqlText.quoteIdentifier(create.name()) + " ...";
@@ -59,7 +62,18 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
         return statements;
     }
 
-    /** Utility statements are all parsed at the start, but queries and writes one at a time. */
+    /** As in PostgreSQL, a syntax error fails a script before its first statement. Any other error waits for its turn. */
+    private static void checkSyntax(SqlText.StatementText text) {
+        try {
+            var _ = shiftErrorPosition(text.offset(), () -> SqlParser.parseStatement(text.text()));
+        } catch (SqlException exception) {
+            if (exception.getState() == SqlState.SYNTAX_ERROR) {
+                throw exception;
+            }
+        }
+    }
+
+    /** The syntax trees of all utility statements are kept from the start, but only one of a query or write at a time. */
     private static long countLiveTokens(List<SqlText.StatementText> texts) {
         long utilityTokenCount = 0;
         long maxQueryTokenCount = 0;

@@ -20,8 +20,8 @@ final class TransactionControl {
     private final Transaction transaction;
     private final QueryRunner queries;
     private final Portals portals;
-    /** Unlike the settings, these survive a failure of the block. */
-    private SessionStatement.TransactionModes blockModes = new SessionStatement.TransactionModes(null, null);
+    /** The modes of a failed block that has no savepoint, whose settings have been rolled back. */
+    private SessionStatement.TransactionModes failedBlockModes = new SessionStatement.TransactionModes(null, null);
 
     private final RequestIds requestIds;
 
@@ -54,7 +54,13 @@ final class TransactionControl {
                     modes.isReadOnly().toString(),
                     !isSessionDefault);
         }
-        blockModes = new SessionStatement.TransactionModes(
+    }
+
+    private SessionStatement.TransactionModes getModes() {
+        if (transaction.getStatus() == TransactionStatus.FAILED && !transaction.hasSavepoint()) {
+            return failedBlockModes;
+        }
+        return new SessionStatement.TransactionModes(
                 session.getSettings().getValue(Setting.TRANSACTION_ISOLATION),
                 session.getSettings().getValue(Setting.TRANSACTION_READ_ONLY).equals("on"));
     }
@@ -65,7 +71,7 @@ final class TransactionControl {
             return endBlock(isCommit);
         }
         transaction.requireBlock((isCommit ? "COMMIT" : "ROLLBACK") + " AND CHAIN");
-        SessionStatement.TransactionModes modes = blockModes;
+        SessionStatement.TransactionModes modes = getModes();
         String tag = endBlock(isCommit);
         beginBlock(modes);
         return tag;
@@ -204,6 +210,7 @@ final class TransactionControl {
         if (!transaction.hasSavepoint()) {
             portals.closeAfterRollback();
         }
+        failedBlockModes = getModes();
         transaction.fail(cause);
         if (transaction.getStatus() == TransactionStatus.IDLE) {
             // The id was meant for the failed statement, and must not pass to the next one.

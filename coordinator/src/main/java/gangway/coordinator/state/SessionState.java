@@ -318,7 +318,10 @@ public final class SessionState {
             requestIds.setId(value == null ? "" : Settings.normalizeValue(name, value));
             return;
         }
-        Settings newSettings = getSettings().withValue(name, value, isLocal);
+        boolean isDefaultMode =
+                setting == Setting.DEFAULT_TRANSACTION_ISOLATION || setting == Setting.DEFAULT_TRANSACTION_READ_ONLY;
+        Settings newSettings =
+                (isDefaultMode ? getSettings().withFixedModes() : getSettings()).withValue(name, value, isLocal);
         if (setting == Setting.TRANSACTION_ISOLATION
                 && (transaction.hasAccessedData() || transaction.hasSavepoint())
                 && !newSettings.getValue(setting).equals(getSettings().getValue(setting))) {
@@ -326,12 +329,13 @@ public final class SessionState {
                     SqlState.ACTIVE_SQL_TRANSACTION,
                     "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
         }
-        if (setting == Setting.DEFAULT_TRANSACTION_ISOLATION) {
-            // The default applies from the next transaction.
-            newSettings = newSettings.withValue(
-                    Setting.TRANSACTION_ISOLATION.getSqlName(),
-                    getSettings().getValue(Setting.TRANSACTION_ISOLATION),
-                    true);
+        if (setting == Setting.TRANSACTION_READ_ONLY
+                && (transaction.hasAccessedData() || transaction.hasSavepoint())
+                && getSettings().getValue(setting).equals("on")
+                && !newSettings.getValue(setting).equals("on")) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "transaction read-write mode must be set before any query or savepoint");
         }
         if (setting == Setting.ROLE) {
             checkRole(newSettings);
@@ -341,7 +345,7 @@ public final class SessionState {
 
     public void resetSettings() {
         requestIds.setId("");
-        transaction.setSettings(getSettings().withStartupValues());
+        transaction.setSettings(getSettings().withFixedModes().withStartupValues());
     }
 
     private void checkRole(Settings settings) {

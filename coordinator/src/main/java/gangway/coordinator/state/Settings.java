@@ -2,7 +2,9 @@ package gangway.coordinator.state;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.security.Identity;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
     private static final int MAX_VALUE_LENGTH = 4096;
     private static final int MAX_SETTING_COUNT = 256;
+    /** Leaves room for values in a session that uses and resets ever new custom settings. */
+    private static final int MAX_REMEMBERED_COUNT = MAX_SETTING_COUNT / 2;
+
     private static final long ENTRY_BYTES = 128;
 
     private final Map<String, String> startupValues;
@@ -115,6 +120,33 @@ public final class Settings {
                 .putAll(Maps.filterKeys(values, keptNames::contains))
                 .buildKeepingLast();
         return new Settings(startupValues, reset.apply(sessionValues), reset.apply(currentValues));
+    }
+
+    /** Fixes the modes of the current transaction, so that a change of their defaults applies from the next one. */
+    Settings withFixedModes() {
+        Map<String, String> values = new HashMap<>(currentValues);
+        for (Setting mode : List.of(Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY)) {
+            values.put(mode.getSqlName(), getValue(mode));
+        }
+        return new Settings(startupValues, sessionValues, Map.copyOf(values));
+    }
+
+    /** As in PostgreSQL, a custom setting that {@code earlier} has is empty, not unknown, once it has lost its value. */
+    Settings withCustomNamesOf(Settings earlier) {
+        Map<String, String> emptyValues = Maps.toMap(
+                Iterables.limit(
+                        Sets.filter(
+                                earlier.currentValues.keySet(),
+                                name -> !currentValues.containsKey(name) && Setting.findSetting(name) == null),
+                        Math.max(0, MAX_REMEMBERED_COUNT - currentValues.size())),
+                _ -> "");
+        UnaryOperator<Map<String, String>> extend = values -> ImmutableMap.<String, String>builder()
+                .putAll(emptyValues)
+                .putAll(values)
+                .buildKeepingLast();
+        return emptyValues.isEmpty()
+                ? this
+                : new Settings(startupValues, extend.apply(sessionValues), extend.apply(currentValues));
     }
 
     private static Map<String, String> replaceValue(Map<String, String> values, String key, @Nullable String value) {

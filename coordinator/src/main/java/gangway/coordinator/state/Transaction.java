@@ -124,7 +124,7 @@ public final class Transaction {
 
     void setSettings(Settings newSettings) {
         settingsAllocation.resize(Math.max(0, newSettings.estimateBytes() - MAX_UNCOUNTED_BYTES));
-        settings = newSettings;
+        settings = newSettings.withCustomNamesOf(settings);
     }
 
     /** Ends the accounting of a detached statement, whose ticket takes over its changes. */
@@ -461,7 +461,7 @@ public final class Transaction {
             preconditionIndexes.pollLastEntry();
         }
         guards.truncateGuards(savepoint.guardCount());
-        settings = savepoint.settings();
+        settings = savepoint.settings().withCustomNamesOf(settings);
         definitionBytes = savepoint.definitionBytes();
         overlay = null;
     }
@@ -472,7 +472,7 @@ public final class Transaction {
         tableIdsToDrop.clear();
         forgetReads();
         savepoints.clear();
-        settings = settings.withoutLocalValues();
+        settings = settings.withoutLocalValues().withCustomNamesOf(settings);
         definitionBytes = 0;
         allocation.close();
         addSavepoint("", 0);
