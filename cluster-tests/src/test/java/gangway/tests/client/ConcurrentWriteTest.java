@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrentWriteTest extends ClientTestBase {
     private static final int WRITER_COUNT = 6;
@@ -139,6 +140,36 @@ class ConcurrentWriteTest extends ClientTestBase {
         otherClient.execute(createMerge.apply(otherKey, 10));
         client.execute("COMMIT");
         client.assertRows("SELECT count(*) FROM keyed", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO used VALUES (1)",
+                "INSERT INTO unrelated VALUES (1); INSERT INTO used VALUES (1)",
+                "DELETE FROM used WHERE false",
+                "SELECT * FROM used LIMIT 0",
+                "CREATE TEMP VIEW nested AS TABLE used; SELECT * FROM nested LIMIT 0; DROP VIEW nested",
+                "SELECT n FROM unrelated WHERE false AND n IN (TABLE used) UNION ALL TABLE unrelated",
+                "CREATE TABLE copied (LIKE used)",
+                "CREATE TABLE copied AS SELECT * FROM used LIMIT 0",
+                "CREATE TABLE copied AS TABLE used WITH NO DATA"
+            })
+    void truncationConflictsWithAWriteSinceAUseThatReadsNoRow(String firstUse) throws SQLException {
+        otherClient.execute(
+                "DROP TABLE IF EXISTS used, unrelated, copied",
+                "CREATE TABLE used (n int)",
+                "CREATE TABLE unrelated (n int)");
+
+        client.execute("BEGIN", firstUse);
+        otherClient.execute("INSERT INTO used VALUES (2)");
+        client.assertError("40001", "TRUNCATE used; COMMIT");
+        client.execute("ROLLBACK");
+        client.assertRows("TABLE used", "2");
+
+        otherClient.execute("INSERT INTO used VALUES (3)");
+        client.execute("BEGIN", firstUse, "TRUNCATE used", "COMMIT");
+        client.assertRows("TABLE used");
     }
 
     /** Runs {@code sql} {@code runCount} times on each of several connections at once. */

@@ -77,6 +77,7 @@ public final class RelationCreator {
     private void copyColumns(SchemaStatement.LikeClause like, List<ColumnDefinition> columns) {
         Relation relation = view.requireRelation(like.relation());
         view.getAccess().requireReadable(relation);
+        transaction.recordUse(view.listBaseTables(List.of(relation)));
         for (ColumnDefinition column : relation.columns()) {
             columns.add(new ColumnDefinition(
                     columns.size(),
@@ -104,6 +105,9 @@ public final class RelationCreator {
         QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
         PreparedQuery query =
                 queries.analyzeQuery(statement.query().text(), parameterTypes).prepared();
+        if (!statement.withData()) {
+            transaction.recordUse(view.listBaseTables(query.getReadRelations()));
+        }
         addTable(
                 name,
                 TableDefinitions.deriveColumns(

@@ -38,6 +38,7 @@ public final class CopyStatements {
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.requireTable(statement.table());
         view.getAccess().requirePrivilege(table, Privilege.INSERT);
+        session.getTransaction().recordUse(List.of(table));
         CopyOptions options = parseOptions(statement.options(), true);
         List<ColumnDefinition> columns = selectColumns(table, statement.columnNames());
         CopyBuffer buffer = new CopyBuffer(sql, table, queries.getTickets(), session);

@@ -49,8 +49,8 @@ final class InsertBuffer {
         }
     }
 
-    boolean isEmpty() {
-        return rowsByTableId.isEmpty();
+    boolean hasRows(TableDefinition table) {
+        return rowsByTableId.containsKey(table.id());
     }
 
     void flushRows() {

@@ -12,8 +12,11 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.Settings;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
 import gangway.planner.BoundQuery;
 import gangway.planner.PreparedQuery;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,16 @@ public record QueryInvocation(
         EvaluationContext context,
         BoundQuery bound,
         SessionMemory memory) {
+    /** Returns the tables that the statement reads or writes, including those that its plan does not need. */
+    List<TableDefinition> listUsedTables() {
+        List<Relation> relations = new ArrayList<>(query.prepared().getReadRelations());
+        PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
+        if (target != null) {
+            relations.add(target.table());
+        }
+        return view.listBaseTables(relations);
+    }
+
     /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */
     public QuerySpecification.Work createDetachedWork(Settings settings) {
         LocalPlan localPlan = bound.findLocalPlan();

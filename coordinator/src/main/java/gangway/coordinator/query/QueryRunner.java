@@ -12,6 +12,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
@@ -155,6 +156,7 @@ public final class QueryRunner {
         QueryInvocation invocation = bindQuery(query, parameters);
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
+            session.getTransaction().recordUse(invocation.listUsedTables());
             Batch batch = invocation.runLocalPlan(localPlan);
             return new StatementResult.Rows(
                     "SELECT",
@@ -165,6 +167,7 @@ public final class QueryRunner {
         }
         TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
         RowStream rows = tickets.awaitRows(submitted.handle());
+        recordUnplannedTables(submitted);
         return new StatementResult.Rows(
                 "SELECT", submitted.getInvocation().query().getColumns(), rows);
     }
@@ -183,7 +186,8 @@ public final class QueryRunner {
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
         session.requireConnection();
-        if (insertBuffer.isEmpty()) {
+        if (!insertBuffer.hasRows(
+                requireNonNull(query.prepared().findWriteTarget()).table())) {
             // Buffered rows are not computed again at their grant. The later INSERTs of a batch avoid the round trip.
             session.synchronizeCatalog();
         }
@@ -194,10 +198,14 @@ public final class QueryRunner {
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan == null) {
             insertBuffer.flushRows();
-            try (QueryHandle handle = tickets.submitQuery(invocation).handle()) {
-                return tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
+            TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
+            try (QueryHandle handle = submitted.handle()) {
+                long rowCount = tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
+                recordUnplannedTables(submitted);
+                return rowCount;
             }
         }
+        session.getTransaction().recordUse(invocation.listUsedTables());
         Batch rows = invocation.runLocalPlan(localPlan);
 
         if (rows.rowCount() > 0) {
@@ -208,6 +216,14 @@ public final class QueryRunner {
             }
         }
         return rows.rowCount();
+    }
+
+    /** A table counts as used even if the optimizer has removed it from the plan. */
+    private void recordUnplannedTables(TicketClient.SubmittedQuery submitted) {
+        session.getTransaction()
+                .recordRead(new ReadSet(
+                        submitted.handle().getReadSet().catalogVersion(),
+                        submitted.getInvocation().listUsedTables()));
     }
 
     /** Stores the buffered rows of {@code INSERT} statements. Required before a commit, a savepoint or a utility statement. */

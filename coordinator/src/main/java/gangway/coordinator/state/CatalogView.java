@@ -2,6 +2,9 @@ package gangway.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -13,6 +16,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +134,16 @@ public final class CatalogView implements RelationResolver {
                     SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name), name.position());
         }
         return relation;
+    }
+
+    /** Returns the stored tables among {@code relations}, and those that the views among them read. */
+    public List<TableDefinition> listBaseTables(List<Relation> relations) {
+        Traverser<QualifiedName> dependencies = Traverser.forGraph(
+                name -> findRelation(name) instanceof ViewDefinition view ? view.dependencies() : List.of());
+        return FluentIterable.from(dependencies.breadthFirst(Lists.transform(relations, Relation::name)))
+                .transform(this::findRelation)
+                .filter(TableDefinition.class)
+                .toList();
     }
 
     public TableDefinition requireTable(gangway.sql.syntax.ObjectName name) {

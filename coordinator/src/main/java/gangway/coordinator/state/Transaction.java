@@ -22,6 +22,7 @@ import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.AccessControl;
+import gangway.plan.catalog.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -239,6 +240,11 @@ public final class Transaction {
     public void recordRead(ReadSet reads) {
         readCount++;
         guards.recordRead(reads);
+    }
+
+    /** Records a use of {@code tables} that has no ticket, in the catalog that {@link #getCatalog} returned last. */
+    public void recordUse(List<TableDefinition> tables) {
+        guards.recordRead(new ReadSet(requireNonNull(overlayBase).version(), tables));
     }
 
     /** Returns the catalog replica with this transaction's changes. */
