@@ -94,14 +94,12 @@ public final class RelationCreator {
         if (skipIfPresent(resolveNewName(statement.name(), statement.isTemporary()), statement.ifNotExists())) {
             return "CREATE TABLE AS";
         }
-        String insertSql = createTableForQuery(statement, parameterTypes);
-        return statement.withData()
-                ? "SELECT " + queries.runWrite(queries.analyzeQuery(insertSql, parameterTypes), parameters)
-                : "CREATE TABLE AS";
+        AnalyzedQuery insert = createTableForQuery(statement, parameterTypes);
+        return statement.withData() ? "SELECT " + queries.runWrite(insert, parameters) : "CREATE TABLE AS";
     }
 
     /** Adds the empty table to the transaction, and returns the {@code INSERT} statement that fills it. */
-    public String createTableForQuery(SchemaStatement.CreateTableAs statement, List<DataType> parameterTypes) {
+    public AnalyzedQuery createTableForQuery(SchemaStatement.CreateTableAs statement, List<DataType> parameterTypes) {
         QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
         PreparedQuery query =
                 queries.analyzeQuery(statement.query().text(), parameterTypes).prepared();
@@ -122,8 +120,11 @@ public final class RelationCreator {
                     "the new table \"%s\" hides a relation that its query reads".formatted(name.name()),
                     "Qualify that relation with its schema.");
         }
-        return "INSERT INTO " + Identifiers.quoteName(name) + " "
-                + statement.query().text();
+        String sql = statement.query().text();
+        return queries.analyzeQuery(
+                "INSERT INTO " + Identifiers.quoteName(name) + " " + sql,
+                parameterTypes,
+                new AnalyzedQuery.TableSource(sql, query.getColumns()));
     }
 
     String createView(SchemaStatement.CreateView statement) {

@@ -2,8 +2,6 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -18,7 +16,6 @@ import gangway.coordinator.result.TicketResult;
 import gangway.sql.analysis.OutputColumn;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /** Obtains the answer of a ticket that another connection or coordinator runs. */
 final class JoinedTicket {
@@ -44,7 +41,7 @@ final class JoinedTicket {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId));
         }
-        if (!listNamesAndTypes(result.getColumns()).equals(listNamesAndTypes(specification.columns()))) {
+        if (!OutputColumn.haveSameNamesAndTypes(result.getColumns(), specification.columns())) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
@@ -58,10 +55,6 @@ final class JoinedTicket {
             spool.close();
             throw exception;
         }
-    }
-
-    private static List<Map.Entry<String, DataType>> listNamesAndTypes(List<OutputColumn> columns) {
-        return Lists.transform(columns, column -> Map.entry(column.name(), column.type()));
     }
 
     static Ticket awaitFinishedTicket(ControlPlane controlPlane, long ticketId) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
 import gangway.planner.PreparedQuery;
+import gangway.sql.analysis.OutputColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,17 @@ import org.jspecify.annotations.Nullable;
  * A query or write whose names were resolved with {@code searchPath}.
  *
  * @param literalRows if not null, the rows of an {@code INSERT} of which {@code prepared} has only the first
+ * @param tableSource not null if this is the {@code INSERT} of a {@code CREATE TABLE AS}
  */
 public record AnalyzedQuery(
         String sql,
         PreparedQuery prepared,
         List<String> searchPath,
-        @Nullable LiteralRows literalRows) {
+        @Nullable LiteralRows literalRows,
+        @Nullable TableSource tableSource) {
+    /** The query of a {@code CREATE TABLE AS}, and the result columns from which the table's were derived. */
+    public record TableSource(String sql, List<OutputColumn> columns) {}
+
     /** Returns null for a write. */
     public @Nullable List<ResultColumn> findColumns() {
         return prepared.findWriteTarget() == null ? getColumns() : null;

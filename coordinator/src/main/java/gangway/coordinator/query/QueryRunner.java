@@ -26,6 +26,7 @@ import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
+import gangway.sql.analysis.OutputColumn;
 import gangway.sql.syntax.LiteralInsert;
 import java.util.List;
 import java.util.function.Function;
@@ -64,13 +65,32 @@ public final class QueryRunner {
     }
 
     public AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes) {
-        return retryWithFreshCatalog(view -> analyzeQuery(sql, parameterTypes, view));
+        return analyzeQuery(sql, parameterTypes, null);
     }
 
-    private AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes, CatalogView view) {
+    /** Throws 40001, as does any later analysis of the statement, if the columns of {@code tableSource} have changed. */
+    public AnalyzedQuery analyzeQuery(
+            String sql, List<DataType> parameterTypes, AnalyzedQuery.@Nullable TableSource tableSource) {
+        return retryWithFreshCatalog(view -> analyzeQuery(sql, parameterTypes, tableSource, view));
+    }
+
+    private AnalyzedQuery analyzeQuery(
+            String sql,
+            List<DataType> parameterTypes,
+            AnalyzedQuery.@Nullable TableSource tableSource,
+            CatalogView view) {
         List<String> searchPath = view.getSearchPath();
         Planner planner = session.getServices().planner();
         EvaluationContext context = createContext(view);
+        if (tableSource != null
+                && !OutputColumn.haveSameNamesAndTypes(
+                        tableSource.columns(),
+                        planner.prepareQuery(tableSource.sql(), parameterTypes, view, searchPath, context)
+                                .getColumns())) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the result columns of the query of CREATE TABLE AS have changed since the statement started");
+        }
         LiteralInsert insert = LiteralInsert.scanStatement(sql);
         if (insert != null) {
             PreparedQuery firstRow =
@@ -78,11 +98,15 @@ public final class QueryRunner {
             LiteralRows rows = LiteralRows.convertValues(
                     insert, requireNonNull(firstRow.findWriteTarget()).table(), context);
             if (rows != null) {
-                return new AnalyzedQuery(sql, firstRow, searchPath, rows);
+                return new AnalyzedQuery(sql, firstRow, searchPath, rows, tableSource);
             }
         }
         return new AnalyzedQuery(
-                sql, planner.prepareQuery(sql, parameterTypes, view, searchPath, context), searchPath, null);
+                sql,
+                planner.prepareQuery(sql, parameterTypes, view, searchPath, context),
+                searchPath,
+                null,
+                tableSource);
     }
 
     /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */
@@ -112,7 +136,7 @@ public final class QueryRunner {
     private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView view) {
         AnalyzedQuery currentQuery = query.isCurrent(view)
                 ? query
-                : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), view);
+                : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), query.tableSource(), view);
         currentQuery.checkPrivileges(view);
         EvaluationContext context = createContext(view);
         BoundQuery bound = currentQuery

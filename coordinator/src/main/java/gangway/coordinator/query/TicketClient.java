@@ -98,8 +98,6 @@ final class TicketClient {
             Settings settings,
             AtomicReference<QueryInvocation> latestInvocation) {
         latestInvocation.set(invocation);
-        // Such a write may be part of a statement that has used the earlier definitions, as CREATE TABLE AS does.
-        boolean keepsAnalysis = request.isWrite() && !transaction.changes().isEmpty();
         return new QuerySpecification(
                 request,
                 invocation.context().getSession(),
@@ -109,21 +107,19 @@ final class TicketClient {
                 invocation.createDistributedWork(settings),
                 catalog -> {
                     CatalogView view = session.createCatalogView(catalog, settings);
-                    if (!keepsAnalysis && !invocation.query().isCurrent(view)) {
+                    if (!invocation.query().isCurrent(view)) {
                         return false;
                     }
                     invocation.query().checkPrivileges(view);
 
                     return true;
                 },
-                keepsAnalysis
-                        ? null
-                        : catalog -> specifyQuery(
-                                request,
-                                rebinder.apply(invocation, session.createCatalogView(catalog, settings)),
-                                transaction,
-                                settings,
-                                latestInvocation));
+                catalog -> specifyQuery(
+                        request,
+                        rebinder.apply(invocation, session.createCatalogView(catalog, settings)),
+                        transaction,
+                        settings,
+                        latestInvocation));
     }
 
     /** Submits a write of rows that come from the coordinator. */

@@ -87,11 +87,12 @@ public final class SessionManager {
             if (statement.syntax() instanceof SchemaStatement) {
                 StatementAuditLog.logStatement(session.getLatestIdentity(), sql);
             }
+            AnalyzedQuery query;
             switch (statement.syntax()) {
-                case null -> {}
+                case null -> query = queries.analyzeQuery(sql, request.parameterTypes());
                 case SchemaStatement.CreateTableAs create
                 when create.withData() && !create.ifNotExists() ->
-                    sql = new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
+                    query = new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
                 case SchemaStatement change -> {
                     var _ = new SchemaStatements(session, queries)
                             .executeStatement(change, request.parameterTypes(), request.parameterValues());
@@ -107,7 +108,6 @@ public final class SessionManager {
                     throw SessionState.createConnectionRequired(
                             "a statement other than a query, a write or a schema change");
             }
-            AnalyzedQuery query = queries.analyzeQuery(sql, request.parameterTypes());
             if (query.prepared().getParameterTypes().size()
                     > request.parameterValues().size()) {
                 throw new SqlException(

@@ -1,0 +1,62 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements whose relations change while their tickets are queued. */
+class QueuedStatementTest extends ClientTestBase {
+    private static final String TEAM = "queued";
+    private static final String SWITCH_SQL = "CREATE OR REPLACE VIEW rates AS TABLE green; TRUNCATE blue";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE report; CREATE TABLE report AS TABLE rates",
+                "TRUNCATE report; INSERT INTO report TABLE rates",
+                "COMMENT ON TABLE report IS 'x'; DELETE FROM report r WHERE NOT EXISTS (SELECT FROM rates WHERE debit = r.debit)"
+            })
+    void writeReadsTheViewOfItsGrant(String script) throws Exception {
+        assertThat(runQueued(script, SWITCH_SQL)).isEqualTo("00000");
+
+        client.assertRows("TABLE report", "10|900");
+    }
+
+    @Test
+    void createTableAsKeepsValuesUnderTheirNames() throws Exception {
+        String swap = "DROP VIEW rates; CREATE VIEW rates AS SELECT credit, debit FROM green; TRUNCATE blue";
+
+        assertThat(runQueued("DROP TABLE report; CREATE TABLE report AS TABLE rates", swap))
+                .isEqualTo("40001");
+        assertThat(runQueued("CREATE TABLE copied AS TABLE rates", swap)).isEqualTo("00000");
+
+        client.assertRows("SELECT debit, credit FROM copied", "10|900");
+    }
+
+    /** Commits {@code change} while {@code script} is queued, and returns the SQLSTATE of the script. */
+    private String runQueued(String script, String change) throws Exception {
+        createRelations();
+        try (SqlClient writer = connect(0, TEAM)) {
+            client.execute("ALTER TEAM queued PAUSE");
+            CompletableFuture<String> state = writer.startStatement(script);
+            client.waitForRows("SELECT count(*) FROM gangway.tickets WHERE team = 'queued' AND state = 'queued'", "1");
+            client.execute(change, "ALTER TEAM queued RESUME");
+            return state.get();
+        }
+    }
+
+    private static void createRelations() throws SQLException {
+        try (SqlClient owner = connect(0, TEAM)) {
+            owner.execute(
+                    "DROP TABLE IF EXISTS blue, green, report CASCADE",
+                    "CREATE TABLE blue AS SELECT 10 AS debit, 900 AS credit",
+                    "CREATE TABLE green AS TABLE blue",
+                    "CREATE TABLE report AS TABLE blue",
+                    "CREATE VIEW rates AS TABLE blue");
+        }
+    }
+}
