@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -192,6 +193,36 @@ class RequestIdTest extends ClientTestBase {
         assertThat(copies.getLast().endCopy()).isEqualTo(1);
         otherClient.execute("COMMIT");
         client.assertRows("TABLE added", "7");
+    }
+
+    @Test
+    void retryOfAFailedScriptReadsAgain() throws SQLException {
+        client.execute(setId);
+        client.assertError("22012", "SELECT sum(n) FROM report; TRUNCATE report; SELECT 1 / 0");
+        client.execute("INSERT INTO report VALUES (2)", setId);
+
+        assertThat(runQueryAndWrite("TRUNCATE report")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE report", "DELETE FROM report"})
+    void writeFailsOnceAfterAReadThatGotAnEarlierResult(String write) throws SQLException {
+        client.execute(setId, "SELECT sum(n) FROM report", "INSERT INTO report VALUES (2)", setId);
+
+        SqlClient.assertSqlState("40001", () -> runQueryAndWrite(write));
+
+        client.execute(setId);
+        assertThat(runQueryAndWrite(write)).isEqualTo(3);
+        client.assertRows("TABLE report");
+    }
+
+    /** Runs both in one transaction without a block, and returns the sum that the query read. */
+    private int runQueryAndWrite(String write) throws SQLException {
+        try (Statement statement = client.connection().createStatement()) {
+            statement.execute("SELECT sum(n) FROM report; " + write);
+            assertThat(statement.getResultSet().next()).isTrue();
+            return statement.getResultSet().getInt(1);
+        }
     }
 
     /** Returns the row count of each write of {@code script}, and the first value of each query. */

@@ -321,6 +321,7 @@ final class QueryExecution implements Attempt.Listener {
                         answer.close();
                     } else {
                         retainResult(ticketId, ticket.attempt(), answer);
+                        handle.markJoined();
                         handle.publishSuccess(answer, null, null);
                         endQuery(null);
                     }

@@ -46,6 +46,7 @@ public final class QueryHandle implements AutoCloseable {
     private @Nullable SqlError failure;
     private boolean isEnded;
     private boolean isClosed;
+    private volatile boolean isJoined;
     private volatile ReadSet readSet = new ReadSet(0, List.of());
 
     // Confined to the reading thread.
@@ -103,9 +104,18 @@ public final class QueryHandle implements AutoCloseable {
         return statistics;
     }
 
-    /** Returns the tables of the latest plan. If another coordinator ran the statement, it read a later version. */
+    /** Returns the tables of the latest plan. If {@link #isJoined}, the statement read another version. */
     public ReadSet getReadSet() {
         return readSet;
+    }
+
+    /** Returns whether the result is that of a ticket that ran elsewhere, or earlier under the same request id. */
+    public boolean isJoined() {
+        return isJoined;
+    }
+
+    void markJoined() {
+        isJoined = true;
     }
 
     void setReadSet(ReadSet reads) {

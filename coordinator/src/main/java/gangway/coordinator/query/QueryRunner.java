@@ -11,6 +11,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
@@ -191,6 +192,13 @@ public final class QueryRunner {
         }
         TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
         RowStream rows = tickets.awaitRows(submitted.handle());
+        if (submitted.request().requestId() != null) {
+            session.getRequestIds()
+                    .recordRetainedRead(
+                            submitted.request(),
+                            Blocking.awaitFuture(submitted.handle().getTicketId()),
+                            submitted.handle().isJoined());
+        }
         recordUnplannedTables(submitted);
         return new StatementResult.Rows(
                 "SELECT", submitted.getInvocation().query().getColumns(), rows);

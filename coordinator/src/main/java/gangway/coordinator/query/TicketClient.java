@@ -44,7 +44,7 @@ final class TicketClient {
     private static final int MAX_REQUEST_BYTES = 4 << 20;
 
     /** A query or write with a ticket. If its relations change while it is queued, it is bound again under that ticket. */
-    record SubmittedQuery(QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
+    record SubmittedQuery(QueryRequest request, QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
         QueryInvocation getInvocation() {
             return requireNonNull(latestInvocation.get());
         }
@@ -82,6 +82,7 @@ final class TicketClient {
         }
         AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
         return new SubmittedQuery(
+                request,
                 submitSpecification(specifyQuery(
                         request,
                         invocation,
@@ -215,7 +216,7 @@ final class TicketClient {
                 session.getLatestStatement().timeMicros());
     }
 
-    /** A read whose ticket has a request id may get an earlier result, so it has one only if it is a whole transaction. */
+    /** A read whose ticket has a request id may get an earlier result, so it has one only if it is the first use of the id, outside a block. */
     private @Nullable String findTicketRequestId(boolean isWrite) {
         RequestIds requestIds = session.getRequestIds();
         boolean isFirstUse = requestIds.attachPendingId();

@@ -58,8 +58,13 @@ final class WriteRecorder {
                         || statement.syntax() instanceof AdministrationStatement.AlterUser
                 ? ThreadLocalRandom.current().nextLong()
                 : requestIds.hashStatement(statement.sql(), parameters);
-        Optional<StatementResult> outcome =
-                transactionControl.retryAsRepeat(() -> isRepeat() ? Optional.empty() : Optional.of(execution.get()));
+        Optional<StatementResult> outcome = transactionControl.retryAsRepeat(() -> {
+            if (isRepeat()) {
+                return Optional.empty();
+            }
+            requestIds.forgetRetainedRead();
+            return Optional.of(execution.get());
+        });
         if (outcome.isEmpty()) {
             return statement.syntax() instanceof DataStatement.CopyFrom copy
                     ? new StatementResult.CopyIn(

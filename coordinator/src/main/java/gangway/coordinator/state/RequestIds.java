@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.StatementDigest;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An id can be set at any point of a transaction, so every transaction logs its statements.
  */
 public final class RequestIds {
+    /** A read whose result a statement with the same id would get. {@code isJoined} says that this one did. */
+    private record RetainedRead(QueryRequest request, long ticketId, boolean isJoined) {}
+
     private final SessionState session;
     private final StatementLog log = new StatementLog();
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
@@ -37,6 +43,7 @@ public final class RequestIds {
     private String pendingId;
 
     private @Nullable RequestRecord original;
+    private @Nullable RetainedRead retainedRead;
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
@@ -94,6 +101,31 @@ public final class RequestIds {
         if (!transactionIds.isEmpty()) {
             var _ = isRepeat();
         }
+    }
+
+    public void recordRetainedRead(QueryRequest request, long ticketId, boolean isJoined) {
+        retainedRead = new RetainedRead(request, ticketId, isJoined);
+    }
+
+    /**
+     * Precedes each write. A write may rely on its transaction's reads, so a retry must run those again, and a transaction
+     * that has already got an earlier result fails with 40001.
+     */
+    public void forgetRetainedRead() {
+        if (retainedRead == null) {
+            return;
+        }
+        session.getServices()
+                .getControlPlane()
+                .sendCommand(new Command.ForgetResult(retainedRead.request(), retainedRead.ticketId()));
+        if (retainedRead.isJoined()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the transaction cannot write, because its read got the earlier result of ticket %s"
+                            .formatted(retainedRead.ticketId()),
+                    "Retry the transaction, whose read will then run again.");
+        }
+        retainedRead = null;
     }
 
     /** Returns whether the transaction has run or skipped a write or a schema change. */
@@ -174,6 +206,7 @@ public final class RequestIds {
         transactionIds.clear();
         checkedIds.clear();
         original = null;
+        retainedRead = null;
     }
 
     private @Nullable RequestRecord fetchRecord(String id) {
