@@ -3,10 +3,13 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Statements whose relations change while their tickets are queued. */
 class QueuedStatementTest extends ClientTestBase {
@@ -35,6 +38,37 @@ class QueuedStatementTest extends ClientTestBase {
         assertThat(runQueued("CREATE TABLE copied AS TABLE rates", swap)).isEqualTo("00000");
 
         client.assertRows("SELECT debit, credit FROM copied", "10|900");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ALTER TABLE report ADD a int, ALTER TABLE report ADD b int",
+        "TRUNCATE report, ALTER TABLE report ADD b int",
+        "CREATE TABLE IF NOT EXISTS added (n int), CREATE TABLE added (n int)",
+        "DROP TABLE IF EXISTS report, DROP TABLE report"
+    })
+    void httpSchemaChangeIsAnalyzedAtItsGrant(String sql, String change) throws Exception {
+        createRelations();
+        client.execute("ALTER TEAM queued PAUSE");
+        long ticketId = submitOverHttp(sql);
+
+        client.execute(change, "ALTER TEAM queued RESUME");
+
+        waitForSuccess(ticketId);
+    }
+
+    private static long submitOverHttp(String sql) throws Exception {
+        String body = JsonMapper.shared().writeValueAsString(Map.of("sql", sql));
+        return JsonMapper.shared()
+                .readTree(cluster.sendHttp(0, TEAM, "POST", "/v1/queries", body).body())
+                .required("ticket_id")
+                .asLong();
+    }
+
+    private void waitForSuccess(long ticketId) throws SQLException {
+        String ticket = " FROM gangway.tickets WHERE ticket_id = " + ticketId;
+        client.waitForRows("SELECT finished_at IS NOT NULL" + ticket, "t");
+        client.assertRows("SELECT state" + ticket, "succeeded");
     }
 
     /** Commits {@code change} while {@code script} is queued, and returns the SQLSTATE of the script. */

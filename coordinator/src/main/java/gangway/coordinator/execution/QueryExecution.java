@@ -152,12 +152,12 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
-    /** Throws if the statement may not run. */
+    /** Throws if the statement may not run. A detached statement leaves any error to its new analysis. */
     private boolean isAnalysisCurrent(Catalog committedCatalog) {
         try {
             return specification.authorization().checkStatement(specification.applyTransaction(committedCatalog));
         } catch (SqlException exception) {
-            if (needsNewAnalysis(exception.getError())) {
+            if (specification.request().isDetached()) {
                 return false;
             }
             throw exception;
