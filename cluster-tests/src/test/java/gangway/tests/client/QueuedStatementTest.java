@@ -57,6 +57,29 @@ class QueuedStatementTest extends ClientTestBase {
         waitForSuccess(ticketId);
     }
 
+    @Test
+    void httpReadSeesAViewAndItsTableInOneVersion() throws Exception {
+        createRelations();
+        client.execute("ALTER TEAM queued PAUSE");
+        long ticketId = submitOverHttp("SELECT count(*) FROM rates");
+        client.execute(SWITCH_SQL);
+
+        // The ticket's coordinator learns of the grant only after the view has changed again.
+        cluster.pauseNode("coordinator-0");
+        try {
+            otherClient.execute(
+                    "ALTER TEAM queued RESUME",
+                    "INSERT INTO blue VALUES (1, 1); CREATE OR REPLACE VIEW rates AS TABLE blue");
+        } finally {
+            cluster.resumeNode("coordinator-0");
+        }
+
+        waitForSuccess(ticketId);
+        assertThat(cluster.sendHttp(0, TEAM, "GET", "/v1/queries/%s/result".formatted(ticketId), "")
+                        .body())
+                .contains("[[1]]");
+    }
+
     private static long submitOverHttp(String sql) throws Exception {
         String body = JsonMapper.shared().writeValueAsString(Map.of("sql", sql));
         return JsonMapper.shared()

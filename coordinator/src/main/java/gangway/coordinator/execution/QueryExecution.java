@@ -252,6 +252,11 @@ final class QueryExecution implements Attempt.Listener {
         try {
             if (!isAnalysisCurrent(committedCatalog)) {
                 analyzeAgain(committedCatalog);
+                // A detached statement is analyzed in the latest version, but reads the data of its grant's.
+                if (plans != null && specification.request().isDetached() && !isAnalysisCurrent(committedCatalog)) {
+                    releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(planDemand(), PLAN_INVALID));
+                    return;
+                }
             }
             if (specification.work() instanceof QuerySpecification.LocalWork work) {
                 runLocalWork(grant, work);
