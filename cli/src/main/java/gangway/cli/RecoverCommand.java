@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 final class RecoverCommand implements Callable<Integer> {
     private static final String CONSEQUENCES = """
             Recovery loses everything that the old group committed later: writes, table and team changes, and tickets.
-            Workers delete the files of those writes. Stop all nodes, and recover the directory with the highest term
+            Workers quarantine the files of those writes. Stop all nodes, and recover the directory with the highest term
             and then index. Nothing was changed; add --accept-data-loss to proceed.""";
 
     @Option(

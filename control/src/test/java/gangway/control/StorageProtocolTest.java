@@ -25,6 +25,8 @@ import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.ClusterStateMachine;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -367,6 +369,57 @@ final class StorageProtocolTest {
 
         writeTable(1, /* isCompaction= */ false);
         assertThat(getCatalog().getShardRowCount(1, 0)).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "returnsEmpty={0}")
+    @ValueSource(booleans = {false, true})
+    void findsTheFilesOfReplacedWorkersAfterAForcedRecovery(boolean returnsEmpty) {
+        createTables(2);
+        ClusterSnapshot recoveryPoint = fixture.manager.createSnapshot();
+        IntStream.range(3, 9).forEach(this::startWorker);
+        IntStream.range(0, 3)
+                .forEach(index -> coordinator.commitChange(new CatalogChange.DrainWorker("worker-" + index)));
+        fixture.advanceTime(30_000);
+        IntStream.range(0, 3).forEach(index -> fixture.storageWorkers.remove("worker-" + index));
+
+        recoverCluster(recoveryPoint);
+        if (returnsEmpty) {
+            IntStream.range(0, 3).forEach(this::startWorker);
+        }
+        fixture.advanceTime(15_000);
+
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            assertThat(getCatalog().getReadableReplicas(2, shard)).hasSize(3);
+        }
+        fixture.advanceTime(90_000);
+        assertDisksMatchCatalog();
+    }
+
+    @Test
+    void deletesObsoleteFilesOfTheRecoveryPoint() {
+        createTables(2);
+        recoverCluster(fixture.manager.createSnapshot());
+
+        startWorker(3);
+        coordinator.commitChange(new CatalogChange.DropRelation(1));
+        coordinator.commitChange(new CatalogChange.DrainWorker("worker-0"));
+        fixture.advanceTime(30_000);
+
+        assertThat(getWorker(0).files).isEmpty();
+        assertDisksMatchCatalog();
+    }
+
+    /** Forces a recovery, and restarts the coordinator, and the workers with their files. */
+    private void recoverCluster(ClusterSnapshot recoveryPoint) {
+        coordinator.setConnected(false);
+        fixture.manager.restoreSnapshot(new ClusterStateMachine(recoveryPoint).createRecoverySnapshot());
+        fixture.storageWorkers.replaceAll((name, stopped) -> {
+            StorageWorker restarted = new StorageWorker(fixture, name);
+            restarted.files.addAll(stopped.files);
+            return restarted;
+        });
+        coordinator = fixture.startCoordinator("restarted");
+        fixture.advanceTime(1_000);
     }
 
     private StorageWorker startWorker(int index) {

@@ -1,5 +1,7 @@
 package gangway.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
@@ -84,7 +86,10 @@ final class StorageWorker implements FileStore {
 
     @Override
     public void quarantineFile(FileId file) {
-        throw new AssertionError(file + " was quarantined without a forced recovery");
+        assertThat(fixture.manager.getState().listLostWrites())
+                .as("forced recoveries before the quarantine of %s", file)
+                .isNotEmpty();
+        files.remove(file);
     }
 
     private void performEffects(List<WorkerEffect> effects) {

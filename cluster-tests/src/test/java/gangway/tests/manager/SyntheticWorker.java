@@ -69,6 +69,7 @@ final class SyntheticWorker {
                 new CatalogChange.ReportFiles(
                         manifest.workerIndex(), manifest.catalogVersion(), storedFiles, List.of(), copies),
                 Set.of(),
-                false);
+                false,
+                List.of());
     }
 }

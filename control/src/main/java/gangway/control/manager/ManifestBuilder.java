@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.ImmutableLongArray;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ChangeQueue;
+import gangway.control.catalog.FileId;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Write;
@@ -31,6 +32,7 @@ final class ManifestBuilder {
 
     private final int workerIndex;
     private final ManifestRequest request;
+    private final List<FileId> releasedFiles;
     private final long stateIndex;
     private final Catalog catalog;
     private final PlacementIndex placement;
@@ -38,9 +40,10 @@ final class ManifestBuilder {
     private final @Nullable FilePins pins;
     private final Map<Long, TableFiles> tables = new LinkedHashMap<>();
 
-    ManifestBuilder(ManagerContext context, int workerIndex, ManifestRequest request) {
+    ManifestBuilder(ManagerContext context, int workerIndex, ManifestRequest request, List<FileId> releasedFiles) {
         this.workerIndex = workerIndex;
         this.request = request;
+        this.releasedFiles = releasedFiles;
         ClusterStateMachine state = context.state;
         stateIndex = state.getStateIndex();
         catalog = state.getCatalog();
@@ -68,12 +71,14 @@ final class ManifestBuilder {
                 catalog.retainsChangesAfter(request.catalogVersion()),
                 new CopyPlanner(catalog, workerIndex, seed).planCopies(placement),
                 writes,
-                pins);
+                pins,
+                releasedFiles);
     }
 
     /** Returns the ids of the tables that did not fit. A write that only adds files needs no work of any worker. */
     private List<Long> listChangedTables() {
         Set<Long> tableIds = new LinkedHashSet<>(request.tableIds());
+        releasedFiles.forEach(file -> tableIds.add(file.tableId()));
         if (catalog.retainsChangesAfter(request.catalogVersion())) {
             catalog.tableChanges().listChangesAfter(request.catalogVersion()).stream()
                     .filter(ChangeQueue.Change::removesFiles)

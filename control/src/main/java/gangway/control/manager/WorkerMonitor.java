@@ -30,10 +30,12 @@ final class WorkerMonitor {
     private final List<Long> heardAtMillis = new ArrayList<>();
 
     private final RepairScheduler repairs;
+    private final RecoveredFiles recoveredFiles;
 
     WorkerMonitor(ManagerContext context, Executor backgroundExecutor) {
         this.context = context;
         repairs = new RepairScheduler(context, backgroundExecutor);
+        recoveredFiles = new RecoveredFiles(context);
     }
 
     void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
@@ -122,11 +124,16 @@ final class WorkerMonitor {
                         worker.registrationIndex(),
                         needsLiveGrants ? state.listLiveGrants(worker.index()) : null));
         ManifestRequest request = heartbeat.manifestRequest();
+        if (request != null) {
+            recoveredFiles.onRequest(worker, request);
+        }
         if (request != null
                 && (request.hasPendingWork()
                         || request.catalogVersion() != state.getCatalog().version()
                         || !state.listAbortedWriteIds(request.stateIndex()).isEmpty())) {
-            ManifestBuilder builder = new ManifestBuilder(context, worker.index(), request);
+            RecoveredFiles.Decision decision = recoveredFiles.decideFiles(worker.index(), request.strayFiles());
+            proposeChanges(List.copyOf(decision.moves()));
+            ManifestBuilder builder = new ManifestBuilder(context, worker.index(), request, decision.releasedFiles());
             context.messages.add(new OutboundMessage.Deferred(
                     worker.getAddress(),
                     /* isForWorker= */ true,

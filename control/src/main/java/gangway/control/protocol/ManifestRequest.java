@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.catalog.FileId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param comparedThroughTableId present if the next page of the full comparison is due
  * @param needsPins whether the worker has unreferenced files
  * @param hasMissingFiles whether the latest manifest had files to copy
+ * @param strayFiles some unreferenced files from before a forced recovery, which it keeps until a manifest releases them
+ * @param hasComparedFiles whether it has compared all of its files, and has seen the catalog record its losses
  */
 public record ManifestRequest(
         long stateIndex,
@@ -19,7 +22,9 @@ public record ManifestRequest(
         List<Long> tableIds,
         @Nullable Long comparedThroughTableId,
         boolean needsPins,
-        boolean hasMissingFiles) {
+        boolean hasMissingFiles,
+        List<FileId> strayFiles,
+        boolean hasComparedFiles) {
 
     /** Returns whether the worker needs a manifest even if nothing has changed. */
     public boolean hasPendingWork() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param omittedTableIds the changed or requested tables for which the manifest had no room
  * @param hasAllChanges whether it names every table that has lost files since the request's catalog version
  * @param pins present if requested
+ * @param releasedFiles those of the request's stray files that the cluster does not need
  */
 public record StorageManifest(
         int workerIndex,
@@ -24,7 +25,8 @@ public record StorageManifest(
         boolean hasAllChanges,
         List<CopyTask> copies,
         WriteStatus writes,
-        @Nullable FilePins pins) {
+        @Nullable FilePins pins,
+        List<FileId> releasedFiles) {
 
     /** The number of files after which a report takes no more, which bounds its time under the managers' lock. */
     public static final int MAX_REPORTED_FILE_COUNT = 512;

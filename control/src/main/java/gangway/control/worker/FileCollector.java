@@ -1,5 +1,6 @@
 package gangway.control.worker;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.LostWrites;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,10 +29,13 @@ import java.util.TreeSet;
  *
  * <p>A write id is the index of the write's grant. A file can therefore be part only of the states between its write id
  * and the first manifest without it, and only a reader of its table at one of those indexes pins it.
+ *
+ * <p>A file from before a forced recovery may be needed wherever it lies, so it also waits for the leader's release.
  */
 final class FileCollector {
     private final FileStore store;
     private final GrantReads grantReads;
+    private final Random random = new Random(0);
     /** For each unreferenced file of each table, the index of the first manifest that did not list it. */
     private final NavigableMap<Long, Map<FileId, Long>> unreferencedFilesByTable = new TreeMap<>();
 
@@ -55,9 +60,13 @@ final class FileCollector {
         if (pins == null) {
             return listedTableIds;
         }
+        Set<FileId> releasedFiles = Set.copyOf(manifest.releasedFiles());
         Set<Long> collectableTableIds = new TreeSet<>();
         unreferencedFilesByTable.forEach((tableId, sinceIndexes) -> {
             for (FileId file : findUnpinnedFiles(tableId, sinceIndexes, pins)) {
+                if (precedesRecovery(file, manifest) && !releasedFiles.contains(file)) {
+                    continue;
+                }
                 if (listedTableIds.contains(tableId)) {
                     removeFile(file, manifest.writes().lostWrites());
                     sinceIndexes.remove(file);
@@ -68,6 +77,21 @@ final class FileCollector {
         });
         unreferencedFilesByTable.values().removeIf(Map::isEmpty);
         return collectableTableIds;
+    }
+
+    /** Returns files that await their release. The selection varies, so that needed files do not keep the others waiting. */
+    List<FileId> selectStrayFiles(StorageManifest manifest) {
+        List<FileId> files = new ArrayList<>();
+        unreferencedFilesByTable
+                .values()
+                .forEach(sinceIndexes ->
+                        files.addAll(Sets.filter(sinceIndexes.keySet(), file -> precedesRecovery(file, manifest))));
+        Collections.shuffle(files, random);
+        return List.copyOf(files.subList(0, Math.min(files.size(), StorageManifest.MAX_REPORTED_FILE_COUNT)));
+    }
+
+    private static boolean precedesRecovery(FileId file, StorageManifest manifest) {
+        return file.writeId() <= LostWrites.getRecoveryIndex(manifest.writes().lostWrites());
     }
 
     private void deleteAbortedFiles(Set<Long> abortedWriteIds) {

@@ -2,9 +2,11 @@ package gangway.control.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.control.catalog.FileId;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.StorageManifest;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class ManifestSchedule {
 
     private final SequencedSet<Long> pendingTableIds = new LinkedHashSet<>();
     private @Nullable StorageManifest runningManifest;
+    private List<FileId> strayFiles = List.of();
     private long stateIndex;
     private long catalogVersion = -1;
     private long comparedThroughTableId = Long.MIN_VALUE;
@@ -41,7 +44,9 @@ final class ManifestSchedule {
                 pendingTableIds.stream().limit(MAX_REQUESTED_TABLE_COUNT).toList(),
                 isComparisonUrgent || nowMillis >= nextPageAtMillis ? comparedThroughTableId : null,
                 hasUnreferencedFiles,
-                hasMissingFiles);
+                hasMissingFiles,
+                strayFiles,
+                /* hasComparedFiles= */ !isComparisonUrgent && pendingTableIds.isEmpty());
     }
 
     /** Returns whether the next request should not wait for the regular heartbeat. */
@@ -77,6 +82,7 @@ final class ManifestSchedule {
         }
         pendingTableIds.addAll(result.pendingTableIds());
         hasUnreferencedFiles = result.hasUnreferencedFiles();
+        strayFiles = result.strayFiles();
         boolean hasLostFiles = !result.report().lostFiles().isEmpty()
                 && result.report().copies().isEmpty();
         StorageManifest.TableRange range = manifest.comparedRange();

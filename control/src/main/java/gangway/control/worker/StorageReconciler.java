@@ -23,8 +23,13 @@ public final class StorageReconciler {
      * The argument of {@link WorkerController#onStorageReconciled}.
      *
      * @param pendingTableIds the tables that a later manifest must list
+     * @param strayFiles the files that stay until a later manifest releases them
      */
-    public record Result(CatalogChange.ReportFiles report, Set<Long> pendingTableIds, boolean hasUnreferencedFiles) {}
+    public record Result(
+            CatalogChange.ReportFiles report,
+            Set<Long> pendingTableIds,
+            boolean hasUnreferencedFiles,
+            List<FileId> strayFiles) {}
 
     private final FileStore store;
     private final FileCollector collector;
@@ -55,7 +60,8 @@ public final class StorageReconciler {
                     .toList());
             manifest.copies().forEach(task -> reportCopies(task, report));
         }
-        return new Result(report, pendingTableIds, collector.hasUnreferencedFiles());
+        return new Result(
+                report, pendingTableIds, collector.hasUnreferencedFiles(), collector.selectStrayFiles(manifest));
     }
 
     private List<FileId> findLostFiles(StorageManifest manifest) {

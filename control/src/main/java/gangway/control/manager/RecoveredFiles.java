@@ -1,0 +1,97 @@
+package gangway.control.manager;
+
+import com.google.common.collect.Iterables;
+import gangway.control.catalog.Assignment;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.ShardPlacement;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.Write;
+import gangway.control.protocol.LostWrites;
+import gangway.control.protocol.ManifestRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides about stray files: those from before a forced recovery that lie on a worker without a replica of their shard.
+ * The recovered placement omits all later moves, so a stray file may be the only copy.
+ */
+final class RecoveredFiles {
+    /**
+     * The answer to one worker's stray files.
+     *
+     * @param releasedFiles those that it may remove
+     * @param moves make it a replica of the shards that need its files
+     */
+    record Decision(List<FileId> releasedFiles, Set<CatalogChange> moves) {}
+
+    /** A boot has compared its disk with the catalog of {@code stateIndex}, which shows all of its losses. */
+    private record Comparison(long bootId, long stateIndex) {}
+
+    private final ManagerContext context;
+    private final Map<Integer, Comparison> comparisonsByWorker = new HashMap<>();
+
+    RecoveredFiles(ManagerContext context) {
+        this.context = context;
+    }
+
+    void onRequest(Worker worker, ManifestRequest request) {
+        if (request.hasComparedFiles()) {
+            comparisonsByWorker.put(
+                    worker.index(), new Comparison(worker.identity().bootId(), request.stateIndex()));
+        }
+    }
+
+    Decision decideFiles(int workerIndex, List<FileId> strayFiles) {
+        Catalog catalog = context.state.getCatalog();
+        Decision decision = new Decision(new ArrayList<>(), new LinkedHashSet<>());
+        for (FileId file : strayFiles) {
+            Table table = catalog.tables().get(file.tableId());
+            Write write = table == null ? null : findWrite(table, file);
+            if (table == null || write == null) {
+                decision.releasedFiles().add(file);
+                continue;
+            }
+            ShardPlacement placement = catalog.getPlacement(table).get(file.shard());
+            List<Worker> holders = placement.assignments().stream()
+                    .filter(assignment -> assignment.hasFile(table.getId(), write))
+                    .map(Assignment::workerIndex)
+                    .map(catalog::getWorker)
+                    .filter(Worker::isAlive)
+                    .toList();
+            List<Integer> assigned = new ArrayList<>(placement.getAssignedWorkers());
+            int deadIndex = Iterables.indexOf(
+                    assigned, index -> !catalog.getWorker(index).isAlive());
+            if (holders.stream().filter(this::hasComparedFiles).count() >= assigned.size()) {
+                decision.releasedFiles().add(file);
+            } else if ((holders.isEmpty()
+                            || (deadIndex >= 0 && catalog.getWorker(workerIndex).isActive()))
+                    && placement.findAssignment(workerIndex) == null
+                    && !table.definition().isReplicated()) {
+                assigned.remove(/* index */ Math.max(0, deadIndex));
+                assigned.add(workerIndex);
+                decision.moves().add(new CatalogChange.AssignShard(table.groupId(), file.shard(), assigned));
+            }
+        }
+        return decision;
+    }
+
+    private boolean hasComparedFiles(Worker worker) {
+        Comparison comparison = comparisonsByWorker.get(worker.index());
+        return comparison != null
+                && worker.isBoot(comparison.bootId())
+                && comparison.stateIndex() >= LostWrites.getRecoveryIndex(context.state.listLostWrites());
+    }
+
+    private static @Nullable Write findWrite(Table table, FileId file) {
+        return Iterables.find(
+                table.writes().listWrites(file.shard()), write -> write.writeId() == file.writeId(), null);
+    }
+}
