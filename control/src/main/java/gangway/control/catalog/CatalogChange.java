@@ -80,8 +80,14 @@ public sealed interface CatalogChange {
      * Creates a table; see {@link Catalog#planTableCreation}.
      *
      * @param workersByShard the placement of the group {@code groupId}, if it does not exist at the commit
+     * @param omitsDrainedWorkers whether workers that were drained since get no replica; false only in logs up to 0.4.0
      */
-    record CreateTable(TableDefinition definition, String owner, long groupId, List<int[]> workersByShard)
+    record CreateTable(
+            TableDefinition definition,
+            String owner,
+            long groupId,
+            List<int[]> workersByShard,
+            boolean omitsDrainedWorkers)
             implements DefinitionChange {}
 
     /** Replaces a table's name or columns. {@code definition} has the next {@code schemaVersion}. */
@@ -186,8 +192,13 @@ public sealed interface CatalogChange {
 
     record DrainWorker(String name) implements MembershipChange {}
 
-    /** Marks a draining worker as drained, if it holds no shard. */
-    record CompleteDrain(int workerIndex) implements MembershipChange {}
+    /**
+     * Marks a draining worker as drained, if no shard depends on it.
+     *
+     * @param includesReplicatedTables whether those count too, and the worker's replica of them is removed; false only in
+     *     logs up to 0.4.0
+     */
+    record CompleteDrain(int workerIndex, boolean includesReplicatedTables) implements MembershipChange {}
 
     /**
      * Removes a worker, if each of its shards has a complete replica elsewhere.

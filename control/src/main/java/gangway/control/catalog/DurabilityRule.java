@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.BitSet;
@@ -54,8 +55,8 @@ final class DurabilityRule {
                 .toList();
         List<Assignment> durableInSync = filterInSync(durable, shard);
         if (durable.size() >= activeWorkerCount
-                && isRedundant(durable, all)
-                && isRedundant(durableInSync, filterInSync(all, shard))) {
+                && isRedundant(listWorkers(durable), listWorkers(all))
+                && isRedundant(listWorkers(durableInSync), listWorkers(filterInSync(all, shard)))) {
             return null;
         }
         return new SqlException(
@@ -66,14 +67,17 @@ final class DurabilityRule {
     }
 
     /** Returns whether {@code subset} has two workers on two hosts, or as many as {@code all} has. */
-    private boolean isRedundant(List<Assignment> subset, List<Assignment> all) {
+    static boolean isRedundant(List<Worker> subset, List<Worker> all) {
         return subset.size() >= Math.min(MIN_DURABLE_COUNT, all.size()) && countHosts(subset) >= countHosts(all);
     }
 
-    private long countHosts(List<Assignment> assignments) {
-        return assignments.stream()
-                .map(assignment ->
-                        workers.get(assignment.workerIndex()).identity().host())
+    private List<Worker> listWorkers(List<Assignment> assignments) {
+        return Lists.transform(assignments, assignment -> workers.get(assignment.workerIndex()));
+    }
+
+    private static long countHosts(List<Worker> workers) {
+        return workers.stream()
+                .map(worker -> worker.identity().host())
                 .distinct()
                 .limit(MIN_DURABLE_COUNT)
                 .count();

@@ -42,14 +42,17 @@ final class GroupsDraft {
             for (int[] workerIndexes : create.workersByShard()) {
                 List<Assignment> assignments = new ArrayList<>();
                 for (int workerIndex : workerIndexes) {
-                    if (workers.get(workerIndex).membership() != Worker.Membership.DROPPED) {
+                    Worker worker = workers.get(workerIndex);
+                    if (create.omitsDrainedWorkers()
+                            ? worker.acceptsReplicas()
+                            : worker.membership() != Worker.Membership.DROPPED) {
                         assignments.add(Assignment.createComplete(workerIndex, catalogVersion));
                     }
                 }
                 if (assignments.isEmpty()) {
                     throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
-                            "the workers of shard %s of table %s were dropped concurrently"
+                            "the workers of shard %s of table %s were drained or dropped concurrently"
                                     .formatted(shards.size(), table.name()));
                 }
                 shards.add(new ShardPlacement(assignments));

@@ -54,13 +54,14 @@ final class InitialPlacement {
                 table,
                 owner,
                 groupId,
-                workersByShard.stream().map(Ints::toArray).toList());
+                workersByShard.stream().map(Ints::toArray).toList(),
+                /* omitsDrainedWorkers= */ true);
     }
 
     /** Returns the workers of a replicated table. */
     static List<Integer> listMembers(List<Worker> workers) {
         return workers.stream()
-                .filter(worker -> worker.membership() != Worker.Membership.DROPPED)
+                .filter(Worker::acceptsReplicas)
                 .map(Worker::index)
                 .toList();
     }

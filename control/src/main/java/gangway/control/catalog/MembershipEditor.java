@@ -70,14 +70,7 @@ final class MembershipEditor {
                 updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINING);
                 checkActiveWorkerRemains(name);
             }
-            case CatalogChange.CompleteDrain(int workerIndex) -> {
-                Worker worker = draft.getWorkers().get(workerIndex);
-                if (worker.membership() == Worker.Membership.DRAINING
-                        && draft.groups.asMap().values().stream()
-                                .noneMatch(group -> group.dependsOnWorker(workerIndex))) {
-                    updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINED);
-                }
-            }
+            case CatalogChange.CompleteDrain drain -> completeDrain(drain);
             case CatalogChange.DropWorker(String name, boolean ignoresLostFiles) -> {
                 Worker worker = requireWorker(name);
                 new ReplicaRemoval(draft, worker, ignoresLostFiles).removeReplicas();
@@ -85,6 +78,23 @@ final class MembershipEditor {
                 checkActiveWorkerRemains(name);
             }
         }
+    }
+
+    private void completeDrain(CatalogChange.CompleteDrain drain) {
+        int workerIndex = drain.workerIndex();
+        Worker worker = draft.getWorkers().get(workerIndex);
+        DrainRule rule = new DrainRule(draft.groups.asMap().values(), draft.getWorkers());
+        boolean isComplete = drain.includesReplicatedTables()
+                ? rule.canCompleteDrain(workerIndex)
+                : !rule.hasDistributedShards(workerIndex);
+        if (!isComplete || worker.isActive() || worker.membership() == Worker.Membership.DROPPED) {
+            return;
+        }
+        PlacementGroup replicated = rule.findReplicatedGroup(workerIndex);
+        if (replicated != null && drain.includesReplicatedTables()) {
+            draft.groups.mapShard(replicated.id(), 0, shard -> shard.removeWorker(workerIndex));
+        }
+        updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINED);
     }
 
     private void createTeam(CatalogChange.CreateTeam create) {

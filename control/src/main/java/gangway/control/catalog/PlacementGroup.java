@@ -20,9 +20,8 @@ public record PlacementGroup(long id, int tableCount, List<ShardPlacement> shard
         return id == REPLICATED_GROUP_ID;
     }
 
-    /** Returns whether the worker has a replica here that prevents the end of its drain. */
-    boolean dependsOnWorker(int workerIndex) {
-        return !isReplicated() && shards.stream().anyMatch(shard -> shard.findAssignment(workerIndex) != null);
+    boolean hasReplica(int workerIndex) {
+        return shards.stream().anyMatch(shard -> shard.findAssignment(workerIndex) != null);
     }
 
     PlacementGroup withTableCount(int count) {

@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -79,10 +80,14 @@ public final class RepairPlanner {
                 changes.add(new CatalogChange.AssignShard(group.id(), 0, members));
             }
         }
-        for (Worker worker : catalog.workers()) {
-            if (worker.membership() == Worker.Membership.DRAINING
-                    && catalog.groups().values().stream().noneMatch(group -> group.dependsOnWorker(worker.index()))) {
-                changes.add(new CatalogChange.CompleteDrain(worker.index()));
+        DrainRule drainRule = new DrainRule(catalog.groups().values(), catalog.workers());
+        for (Worker worker : Iterables.filter(catalog.workers(), worker -> !worker.isActive())) {
+            // Removing a replica is a move. Releases up to 0.4.0 left that of the replicated tables on drained workers.
+            boolean isDue = drainRule.findReplicatedGroup(worker.index()) != null
+                    ? movesLiveReplicas
+                    : worker.membership() == Worker.Membership.DRAINING;
+            if (isDue && drainRule.canCompleteDrain(worker.index())) {
+                changes.add(new CatalogChange.CompleteDrain(worker.index(), /* includesReplicatedTables= */ true));
             }
         }
         return List.copyOf(changes.subList(0, Math.min(changes.size(), MAX_CHANGES_PER_ROUND)));

@@ -58,6 +58,12 @@ public record ShardPlacement(List<Assignment> assignments) {
         return new ShardPlacement(newAssignments);
     }
 
+    ShardPlacement removeWorker(int workerIndex) {
+        return new ShardPlacement(assignments.stream()
+                .filter(assignment -> assignment.workerIndex() != workerIndex)
+                .toList());
+    }
+
     ShardPlacement mapAssignments(UnaryOperator<Assignment> function) {
         List<Assignment> mapped = new ArrayList<>(assignments);
         mapped.replaceAll(function);

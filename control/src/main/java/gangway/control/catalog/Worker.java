@@ -14,7 +14,7 @@ public record Worker(
         ACTIVE,
         /** Its shards are moving to other workers. */
         DRAINING,
-        /** It holds only replicated tables, and gets no new task. */
+        /** It holds no replica, and gets no new task. */
         DRAINED,
         /** It holds nothing. A new boot under its name joins as an empty worker. */
         DROPPED
@@ -36,9 +36,14 @@ public record Worker(
         return membership == Membership.ACTIVE;
     }
 
+    /** Returns whether a new table may have replicas on the worker. */
+    boolean acceptsReplicas() {
+        return membership == Membership.ACTIVE || membership == Membership.DRAINING;
+    }
+
     /** Returns whether new plans may use the worker. */
     public boolean acceptsTasks() {
-        return isAlive && (membership == Membership.ACTIVE || membership == Membership.DRAINING);
+        return isAlive && acceptsReplicas();
     }
 
     /** Returns the most threads that a worker of {@code threadCapacity} sets aside for minimal vectors. */
