@@ -27,13 +27,18 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TicketLifeCycleTest {
@@ -114,6 +119,55 @@ final class TicketLifeCycleTest {
         assertThat(cluster.getState(first.submitRead("b", 1))).isEqualTo(TicketState.RUNNING);
         first.releaseTicket(1);
         assertThat(first.submitTicket(largeRequest, 1)).isEqualTo(65);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRequestsOfOneMebibyte")
+    void countsAllThatARequestStores(Supplier<QueryRequest> request) {
+        for (int count = 0; count < 70; count++) {
+            first.submitQuery(request.get(), 1);
+        }
+
+        assertThat(first.listEffects(CoordinatorEffect.TicketAccepted.class)).hasSize(63);
+    }
+
+    static Stream<Supplier<QueryRequest>> listRequestsOfOneMebibyte() {
+        return Stream.of(
+                () -> createRead("\u00e9".repeat(1 << 19), List.of(), Map.of()),
+                () -> createRead("", List.of(new BigDecimal(BigInteger.ONE.shiftLeft(8 << 20))), Map.of()),
+                () -> createRead("", List.of(), Map.of("x".repeat(1 << 20), "")));
+    }
+
+    private static QueryRequest createRead(String sql, List<Object> parameterValues, Map<String, String> settings) {
+        return new QueryRequest(
+                "a",
+                "ana",
+                "",
+                0,
+                null,
+                sql,
+                List.of(),
+                parameterValues,
+                settings,
+                false,
+                false,
+                0,
+                false,
+                0,
+                false,
+                0,
+                0);
+    }
+
+    @Test
+    void finishedTicketKeepsOnlyTheStartOfALongError() {
+        String text = "x".repeat(100_000);
+        long ticketId = first.submitTicket(createRequest("a", null, false, true), 1);
+
+        first.releaseTicket(
+                ticketId, List.of(), new Outcome.Failed(new SqlError(SqlState.IO_ERROR, text, text, text, text, 0)));
+
+        assertThat(cluster.getTicket(ticketId).error().toString()).hasSizeBetween(8_000, 9_000);
     }
 
     @Test

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An unfinished ticket. It is queued, or holds a grant, or is a write that awaits its commit. */
 public final class LiveTicket {
-    /** The length to which a finished ticket's SQL is cut, which bounds the memory of the history. */
-    private static final int MAX_RETAINED_SQL_LENGTH = 2048;
+    /** The length to which a finished ticket's SQL and each text of its error are cut, which bounds the memory of the history. */
+    private static final int MAX_RETAINED_TEXT_LENGTH = 2048;
 
     /** The replicated fields. */
     public record Snapshot(
@@ -157,7 +157,7 @@ public final class LiveTicket {
                 request.applicationName(),
                 request.backendPid(),
                 request.requestId(),
-                truncateSql(request.sql()),
+                truncateText(request.sql()),
                 admission.getSequence(),
                 state,
                 queueStatus,
@@ -177,14 +177,24 @@ public final class LiveTicket {
                 runTime);
     }
 
-    private static String truncateSql(String sql) {
-        if (sql.length() <= MAX_RETAINED_SQL_LENGTH) {
-            return sql;
+    static SqlError truncateError(SqlError error) {
+        return new SqlError(
+                error.state(),
+                truncateText(error.message()),
+                error.detail() == null ? null : truncateText(error.detail()),
+                error.hint() == null ? null : truncateText(error.hint()),
+                error.context() == null ? null : truncateText(error.context()),
+                error.position());
+    }
+
+    private static String truncateText(String text) {
+        if (text.length() <= MAX_RETAINED_TEXT_LENGTH) {
+            return text;
         }
-        return sql.substring(
+        return text.substring(
                         0,
-                        MAX_RETAINED_SQL_LENGTH
-                                - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0))
+                        MAX_RETAINED_TEXT_LENGTH
+                                - (Character.isLowSurrogate(text.charAt(MAX_RETAINED_TEXT_LENGTH)) ? 1 : 0))
                 + "...";
     }
 }

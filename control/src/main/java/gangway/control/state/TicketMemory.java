@@ -1,8 +1,12 @@
 package gangway.control.state;
 
 import gangway.control.ticket.QueryRequest;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory of unfinished tickets, whose statements every manager holds in its heap and its snapshot. */
 final class TicketMemory {
@@ -10,7 +14,30 @@ final class TicketMemory {
     private static final int TICKET_OVERHEAD_BYTES = 512;
 
     private final Map<String, Long> bytesByTeam = new HashMap<>();
+    private final ToLongFunction<QueryRequest> estimator;
     private long totalBytes;
+
+    TicketMemory(ToLongFunction<QueryRequest> estimator) {
+        this.estimator = estimator;
+    }
+
+    /** The estimate of rule version 0, which omits numbers, the names of settings and multibyte characters. */
+    static long countCharacters(QueryRequest request) {
+        return request.sql().length()
+                + countCharacters(request.parameterValues())
+                + countCharacters(request.settings().values());
+    }
+
+    private static long countCharacters(Collection<? extends @Nullable Object> values) {
+        return values.stream()
+                .mapToLong(value -> 16
+                        + switch (value) {
+                            case String text -> (long) text.length();
+                            case List<?> elements -> countCharacters(elements);
+                            case null, default -> 0L;
+                        })
+                .sum();
+    }
 
     /** Returns whether the request's team would hold no more than stays free, so that one team can't exclude others. */
     boolean canAddRequest(QueryRequest request) {
@@ -33,7 +60,7 @@ final class TicketMemory {
         }
     }
 
-    private static long countBytes(QueryRequest request) {
-        return TICKET_OVERHEAD_BYTES + request.estimateBytes();
+    private long countBytes(QueryRequest request) {
+        return TICKET_OVERHEAD_BYTES + estimator.applyAsLong(request);
     }
 }

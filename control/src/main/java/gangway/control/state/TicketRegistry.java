@@ -68,7 +68,8 @@ public final class TicketRegistry {
     private final ApplyContext context;
     private final AdmissionScheduler scheduler;
     private final CoordinatorRegistry coordinators;
-    private final TicketMemory memory = new TicketMemory();
+    private final TicketMemory memory = new TicketMemory(QueryRequest::estimateBytes);
+    private final TicketMemory memoryOfRuleVersionZero = new TicketMemory(TicketMemory::countCharacters);
 
     /** In ticket order. */
     private final Map<Long, LiveTicket> ticketsById = new LinkedHashMap<>();
@@ -409,7 +410,7 @@ public final class TicketRegistry {
                 >= team.settings().maxQueuedCount()) {
             return TicketErrors.createQueueFull(team);
         }
-        if (!memory.canAddRequest(request)) {
+        if (!(context.ruleVersion > 0 ? memory : memoryOfRuleVersionZero).canAddRequest(request)) {
             return TicketErrors.createMemoryFull(team);
         }
         return null;
@@ -568,8 +569,12 @@ public final class TicketRegistry {
         closeIntent(ticket, state == TicketState.SUCCEEDED);
         ticketsById.remove(ticket.getTicketId());
         memory.removeRequest(ticket.request);
+        memoryOfRuleVersionZero.removeRequest(ticket.request);
         usage.recordFinish(ticket.request.team(), state);
-        Ticket finished = ticket.describeFinished(state, context.wallTimeMillis, error);
+        Ticket finished = ticket.describeFinished(
+                state,
+                context.wallTimeMillis,
+                error != null && context.ruleVersion > 0 ? LiveTicket.truncateError(error) : error);
         history.addTicket(finished);
         requests.onTicketFinished(finished, ticket.request);
     }
@@ -577,6 +582,7 @@ public final class TicketRegistry {
     private void addTicket(LiveTicket ticket) {
         ticketsById.put(ticket.getTicketId(), ticket);
         memory.addRequest(ticket.request);
+        memoryOfRuleVersionZero.addRequest(ticket.request);
         requests.onTicketAdded(ticket.getTicketId(), ticket.request);
     }
 

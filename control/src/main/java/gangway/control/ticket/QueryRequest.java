@@ -1,6 +1,9 @@
 package gangway.control.ticket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gangway.columnar.DataType;
+import gangway.columnar.Values;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +125,10 @@ public record QueryRequest(
 
     /** Returns the approximate size of the statement, its parameters and its settings. */
     public long estimateBytes() {
-        return sql.length() + estimateBytes(parameterValues) + estimateBytes(settings.values());
+        return countUtf8Bytes(sql)
+                + estimateBytes(parameterValues)
+                + estimateBytes(settings.keySet())
+                + estimateBytes(settings.values());
     }
 
     private static long estimateBytes(Collection<? extends @Nullable Object> values) {
@@ -130,11 +136,15 @@ public record QueryRequest(
         for (Object value : values) {
             byteCount += VALUE_BYTES
                     + switch (value) {
-                        case String text -> text.length();
+                        case String text -> countUtf8Bytes(text);
                         case List<?> elements -> estimateBytes(elements);
-                        case null, default -> 0;
+                        case null, default -> Values.estimateVariableBytes(value);
                     };
         }
         return byteCount;
+    }
+
+    private static long countUtf8Bytes(String text) {
+        return text.getBytes(UTF_8).length;
     }
 }
