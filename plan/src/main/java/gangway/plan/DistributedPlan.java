@@ -40,6 +40,14 @@ public record DistributedPlan(
         return getRootStage().root().getOutputTypes();
     }
 
+    public List<Long> listScannedTableIds() {
+        return tasks.stream()
+                .flatMap(task -> task.scans().stream())
+                .map(ScanAssignment::tableId)
+                .distinct()
+                .toList();
+    }
+
     /** Returns the root node if the plan is a write, otherwise null. */
     public @Nullable TableWrite findWrite() {
         return getRootStage().root() instanceof TableWrite write ? write : null;

@@ -210,6 +210,38 @@ class ClientSecurityTest {
                 .doesNotContain("salaries");
     }
 
+    @Test
+    void servesTheConsoleWithTheCurrentPasswordAndPrivileges() throws Exception {
+        admin.execute("CREATE USER guest PASSWORD 'first-password'");
+        String ticketId = admin.queryRows("SELECT min(ticket_id) FROM gangway.tickets WHERE team = 'finance'")
+                .getFirst();
+        assertThat(sendRequest("guest", "first-password", "GET", "/console/api/identity", "")
+                        .body())
+                .contains("\"team\":\"guest\"", "\"isAdministrator\":false");
+
+        admin.execute("ALTER USER guest PASSWORD 'second-password'");
+
+        assertThat(sendRequest("guest", "first-password", "GET", "/console/api/identity", "")
+                        .statusCode())
+                .isEqualTo(401);
+        String ticketPath = "/console/api/ticket?id=" + ticketId;
+        assertThat(sendRequest("ana", PASSWORD, "GET", ticketPath, "").body()).contains("salaries");
+        assertThat(sendRequest("guest", "second-password", "GET", ticketPath, "")
+                        .statusCode())
+                .isEqualTo(404);
+        assertThat(sendRequest(
+                                "guest",
+                                "second-password",
+                                "GET",
+                                "/console/api/tickets?team=finance&state=succeeded",
+                                "")
+                        .body())
+                .isEqualTo("[]");
+        assertThat(sendRequest("guest", "second-password", "PATCH", "/console/api/team?team=guest", "{}")
+                        .statusCode())
+                .isEqualTo(403);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/metrics", "/console/api/cluster"})
     void requiresThePasswordForMonitoring(String path) throws Exception {

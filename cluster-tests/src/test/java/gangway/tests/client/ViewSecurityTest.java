@@ -2,6 +2,8 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,6 +60,68 @@ class ViewSecurityTest extends ClientTestBase {
                 sales.assertRows("SELECT id FROM finance.staff " + clauses, "2");
             }
         }
+    }
+
+    /** {@code %s} is a guess at the note of the removed row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN note = '%s' THEN 1 / 0 END = 1",
+                "note = '%s' AND (id = 1 / (length(current_user) - 5) OR id = 7)",
+                "(CASE WHEN note = '%s' THEN 5000000000 ELSE 1 END)::oid = 1",
+                "(CASE WHEN note = '%s' THEN date '5000000-01-01' END)::timestamp IS NULL",
+                "to_char(CASE WHEN note = '%s' THEN date '5000000-01-01' END, 'YYYY') IS NULL",
+                "date_trunc('millennium', CASE WHEN note = '%s' THEN timestamp '4713-01-01 BC' END) IS NULL",
+                "date_trunc('week', CASE WHEN note = '%s' THEN interval '1 day' END) IS NULL",
+                "note = '%s' AND note ~ '('",
+                "note = '%s' AND note ~ ANY (ARRAY['x', '('])",
+                "substring(CASE WHEN note = '%s' THEN note END, 1, -1) IS NULL",
+                "split_part(CASE WHEN note = '%s' THEN note END, 'a', 0) IS NULL"
+            })
+    void failsIndependentlyOfFilteredRows(String condition) throws SQLException {
+        createGrantedView();
+        try (SqlClient sales = connect(0, "sales")) {
+            String sql = "SELECT id FROM finance.granted WHERE " + condition;
+
+            assertThat(sales.startStatement(sql.formatted("secret")).join())
+                    .isEqualTo(sales.startStatement(sql.formatted("absent")).join())
+                    .doesNotStartWith("42");
+        }
+    }
+
+    @Test
+    void evaluatesNoBranchThatConstantsExclude() throws SQLException {
+        createGrantedView();
+        client.assertRows(
+                "SELECT id FROM (SELECT *, 1 / 0 AS unused FROM finance.granted) v"
+                        + " WHERE id = CASE WHEN 0 = 0 THEN 2 ELSE 1 / 0 END AND split_part(note, ',', 1) ~ '^7'",
+                "2");
+    }
+
+    @Test
+    void showsMeasurementsOnlyToReadersOfTheTables() throws Exception {
+        createGrantedView();
+        String sql = "SELECT pg_sleep(1.1) FROM finance.granted WHERE note <> 'absent'";
+        assertThat(readPlan("EXPLAIN ANALYZE " + sql)).contains("actual rows=", "scanned=");
+        try (SqlClient sales = connect(0, "sales")) {
+            List<String> lines = sales.queryRows("EXPLAIN ANALYZE " + sql);
+
+            assertThat(lines).contains("Rows: 1").noneMatch(line -> line.matches(".*(actual rows|scanned)=.*"));
+            String ticketLine = Iterables.find(lines, line -> line.startsWith("Ticket: "));
+            String path = "/console/api/ticket?id=" + ticketLine.substring("Ticket: ".length());
+            TestCluster.waitUntilAsserted(() -> assertThat(
+                            cluster.sendHttp(0, "admin", "GET", path, "").body())
+                    .contains("actual rows="));
+            assertThat(cluster.sendHttp(0, "sales", "GET", path, "").body())
+                    .contains("pg_sleep")
+                    .doesNotContain("actual rows=", "scannedRowCount");
+        }
+    }
+
+    private void createGrantedView() throws SQLException {
+        client.execute(
+                "CREATE OR REPLACE VIEW finance.granted AS SELECT * FROM finance.pay p WHERE " + IS_VISIBLE,
+                "GRANT SELECT ON finance.granted TO sales");
     }
 
     @Test

@@ -13,7 +13,8 @@ import java.util.List;
  *
  * @param planLines the output of {@code EXPLAIN}; empty for {@code COPY}, batched inserts and compaction
  */
-public record QueryProfile(List<String> planLines, ResourceVector vector, List<StageProgress> stages) {
+public record QueryProfile(
+        List<String> planLines, ResourceVector vector, List<StageProgress> stages, List<Long> scannedTableIds) {
     /** The sums over a stage's tasks, of which it has one on each of its workers. */
     public record StageProgress(
             int stageId,
@@ -51,7 +52,8 @@ public record QueryProfile(List<String> planLines, ResourceVector vector, List<S
                 plan.stages().stream()
                         .map(stage -> new StageProgress(
                                 stage.id(), stage.phase(), stage.workers().length, 0, 0, 0, 0, 0, 0, 0, 0))
-                        .toList());
+                        .toList(),
+                plan.listScannedTableIds());
     }
 
     QueryProfile addProgress(QueryProgress progress) {
@@ -62,7 +64,7 @@ public record QueryProfile(List<String> planLines, ResourceVector vector, List<S
         for (TaskReport task : progress.finishedTasks()) {
             sums.set(task.stageId(), sums.get(task.stageId()).addTask(task, /* isFinished= */ true));
         }
-        return new QueryProfile(planLines, vector, sums);
+        return new QueryProfile(planLines, vector, sums, scannedTableIds);
     }
 
     QueryProfile addReports(List<QueryReport> reports) {

@@ -15,6 +15,7 @@ import gangway.control.ticket.Ticket;
 import gangway.coordinator.administration.TeamChanges;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.execution.QueryProfile;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.QueueHistory;
@@ -81,7 +82,7 @@ final class ConsoleResource {
             case "queue-heads" -> formatTickets(ClusterReader.filterVisible(queueHeads.getLatestValue(), identity));
             case "tickets" ->
                 formatTickets(TicketSearch.parseParameters(exchange).findTickets(reader, identity));
-            case "ticket" -> describeTicket(tickets.requireTicket(parseTicketId(exchange), identity));
+            case "ticket" -> describeTicket(tickets.requireTicket(parseTicketId(exchange), identity), identity);
             case "team" -> alterTeam(exchange, identity);
             default -> throw Requests.createUnknownPath(exchange);
         };
@@ -90,24 +91,32 @@ final class ConsoleResource {
     }
 
     private ClusterReply describeCluster(Identity identity) {
-        ClusterOverview overview = monitor.getLatestValue()
-                .filterReadableTables(
-                        new AccessControl(identity, controlPlane.getCatalog(), !authenticator.isPasswordRequired()));
+        ClusterOverview overview = monitor.getLatestValue().filterReadableTables(createAccess(identity));
         return new ClusterReply(overview, System.currentTimeMillis() - overview.timeMillis());
+    }
+
+    private AccessControl createAccess(Identity identity) {
+        return new AccessControl(identity, controlPlane.getCatalog(), !authenticator.isPasswordRequired());
     }
 
     private List<ObjectNode> formatTickets(List<Ticket> list) {
         return list.stream().map(tickets::formatTicket).toList();
     }
 
-    private ObjectNode describeTicket(Ticket ticket) {
+    private ObjectNode describeTicket(Ticket ticket, Identity identity) {
+        QueryProfile profile = queries.getProfiles().fetchProfile(ticket);
+        // The row counts of a profile include the rows that a view removes.
+        AccessControl access = createAccess(identity);
+        boolean showsProfile = profile != null
+                && (identity.isAdministrator()
+                        || profile.scannedTableIds().stream().allMatch(access::canReadTable));
         return tickets.formatTicket(ticket)
                 .put(
                         "blocked_by_team",
                         ticket.queueStatus() == null
                                 ? null
                                 : reader.findTeamOfTicket(ticket.queueStatus().blockedByTicketId()))
-                .putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
+                .putPOJO("profile", showsProfile ? profile : null);
     }
 
     /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */

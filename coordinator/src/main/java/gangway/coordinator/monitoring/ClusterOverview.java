@@ -1,6 +1,5 @@
 package gangway.coordinator.monitoring;
 
-import gangway.control.catalog.Privilege;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.system.NodeStatus;
@@ -34,9 +33,7 @@ public record ClusterOverview(
     /** Returns the overview without the tables that {@code access} may not read, whose sizes are private. */
     public ClusterOverview filterReadableTables(AccessControl access) {
         List<TableHealth> readableTables = tables.stream()
-                .filter(health -> access.catalog().findTable(health.id()) != null
-                        && access.hasPrivilege(
-                                access.catalog().getTable(health.id()).definition(), Privilege.SELECT))
+                .filter(health -> access.canReadTable(health.id()))
                 .toList();
         return new ClusterOverview(timeMillis, teams, nodes, workers, threads, readableTables);
     }

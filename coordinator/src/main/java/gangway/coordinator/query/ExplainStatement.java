@@ -127,11 +127,21 @@ public final class ExplainStatement {
                     ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
                     : tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
             QueryStatistics statistics = requireNonNull(handle.getStatistics());
+            // The row counts of the operators below a view tell how many removed rows match the reader's conditions.
+            AccessControl access = submitted.getInvocation().view().getAccess();
+            boolean showsMeasurements =
+                    statistics.plan().listScannedTableIds().stream().allMatch(access::canReadTable);
             return ImmutableList.<String>builder()
                     .addAll(submitted
                             .getInvocation()
                             .bound()
-                            .explainPlan(statistics.plan(), statistics.catalog(), statistics))
+                            .explainPlan(
+                                    statistics.plan(),
+                                    statistics.catalog(),
+                                    showsMeasurements
+                                            ? statistics
+                                            : _ -> List.of(
+                                                    "Measurements: hidden without SELECT on the scanned tables")))
                     .add(
                             statistics.describeThreads(),
                             "Ticket: " + Blocking.awaitFuture(handle.getTicketId()),

@@ -11,6 +11,7 @@ import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.HashSet;
@@ -40,6 +41,12 @@ public record AccessControl(
         return hasSchemaPrivilege(schema, Privilege.USAGE)
                 && (isGranted(getAttributes(relation), privilege)
                         || (privilege == Privilege.SELECT && isOpenSchema(schema)));
+    }
+
+    /** Returns whether the table exists, and this identity may read it without a view. */
+    public boolean canReadTable(long tableId) {
+        TableDefinition table = catalog.findTable(tableId);
+        return table != null && hasPrivilege(table, Privilege.SELECT);
     }
 
     public boolean hasSchemaPrivilege(String schema, Privilege privilege) {

@@ -11,9 +11,11 @@ import gangway.expression.Expression.ArrayComparison;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.expression.kernel.Casts;
 import gangway.expression.value.Integers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -70,6 +72,74 @@ public final class RowFailures {
                 || Expressions.containsNode(expression, node -> !isTotal(node) && hasColumns(node));
     }
 
+    /**
+     * Like {@link #canFail}, for an author who wants an error to reveal a row. Only extreme values overflow in a function
+     * or cast of a date, but a conditional operand can supply one for any row.
+     */
+    public static boolean canFailDeliberately(Expression expression) {
+        return canFail(expression)
+                || Expressions.containsNode(
+                        expression,
+                        node -> hasColumns(node)
+                                && switch (node) {
+                                    case Call _, Cast _ ->
+                                        Expressions.getChildren(node).stream().anyMatch(RowFailures::isConditionalDate);
+                                    // One pattern may be invalid, and is reached only if the earlier ones do not
+                                    // decide.
+                                    case ArrayComparison comparison ->
+                                        TOTAL_ARGUMENT_INDEXES.containsKey(comparison.operator());
+                                    default -> false;
+                                });
+    }
+
+    private static boolean isConditionalDate(Expression operand) {
+        return isDateOrTimestamp(operand.type()) && hasColumns(operand) && Expressions.isConditional(operand);
+    }
+
+    /** Returns whether {@code expression} has a part that fails for all rows that reach it, if its constants are invalid. */
+    public static boolean dependsOnValidConstants(Expression expression) {
+        return Expressions.containsNode(
+                expression, node -> findTotalArgumentIndex(node) >= 0 || (!hasColumns(node) && !isTotal(node)));
+    }
+
+    /**
+     * Returns expressions without columns, of which one fails if a part of {@code expression} fails for all rows that reach
+     * it. {@code expression} has been folded, so a remaining part without columns has failed or is volatile.
+     */
+    public static List<Expression> listConstantChecks(Expression expression) {
+        List<Expression> children = Expressions.getChildren(expression);
+        if (!hasColumns(expression) && !FunctionRegistry.isVolatile(expression)) {
+            return children.isEmpty() ? List.of() : List.of(expression);
+        }
+        List<Expression> checks = new ArrayList<>();
+        children.forEach(child -> checks.addAll(listConstantChecks(child)));
+        int argumentIndex = findTotalArgumentIndex(expression);
+        if (argumentIndex >= 0) {
+            List<Expression> arguments = new ArrayList<>(children);
+            arguments.set(
+                    argumentIndex, createSampleValue(children.get(argumentIndex).type()));
+            if (arguments.stream().noneMatch(FunctionRegistry::isVolatile)) {
+                checks.add(Expressions.withChildren(expression, arguments));
+            }
+        }
+        return checks;
+    }
+
+    /** Returns the index of the only argument with columns if {@code node} is total for valid other ones, and otherwise -1. */
+    private static int findTotalArgumentIndex(Expression node) {
+        if (!(node instanceof Call call) || !hasColumns(call) || !isTotal(call)) {
+            return -1;
+        }
+        return switch (call.getName()) {
+            case "to_char", "substring" -> 0;
+            default -> TOTAL_ARGUMENT_INDEXES.getOrDefault(call.getName(), -1);
+        };
+    }
+
+    private static Expression createSampleValue(DataType type) {
+        return new Cast(new Constant(isDateOrTimestamp(type) ? "2000-01-01" : "00:00", DataType.TEXT), type, true);
+    }
+
     /** Throws {@code exception} if it concerns the whole query, as a lack of memory or a cancellation does. */
     public static void rethrowQueryFailure(SqlException exception) {
         String code = exception.getState().getCode();
@@ -108,6 +178,9 @@ public final class RowFailures {
             return false;
         }
         if (source.kind() == TypeKind.NUMERIC && target.getRepresentation() == TypeKind.Representation.DOUBLE) {
+            return false;
+        }
+        if (source.kind() == TypeKind.BIGINT && target.kind() == TypeKind.OID) {
             return false;
         }
         return Casts.isString(target.kind())

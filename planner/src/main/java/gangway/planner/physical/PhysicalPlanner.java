@@ -47,7 +47,7 @@ public final class PhysicalPlanner {
         do {
             // The rows of an INSERT may be many, and there is nothing to optimize in them.
             LogicalPlan logicalPlan = statement.tree() instanceof QueryNode.Rows rows
-                    ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows))
+                    ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows), List.of())
                     : LogicalRewriter.rewriteQuery(statement.tree(), statement.outputs(), unsharedIds);
             context = new PlanContext(logicalPlan, bindings, layout);
             plan = new RelPlanner(context, new SourcePlanner(context, assumesColocation))

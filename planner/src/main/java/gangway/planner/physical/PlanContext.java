@@ -39,6 +39,7 @@ final class PlanContext {
     private final Selectivity selectivity = new Selectivity(estimatesByColumn::get);
     private final SharedQueryPlanner sharedQueries;
     private final ColumnAllocator allocator;
+    private final List<Expression> checkedExpressions;
     private final List<BoundScan> scans = new ArrayList<>();
     private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
     private final Map<Expression, KeyRange> keyRangesByColumn = new HashMap<>();
@@ -48,6 +49,7 @@ final class PlanContext {
     PlanContext(LogicalPlan plan, Bindings bindings, DataLayout layout) {
         sharedQueries = new SharedQueryPlanner(plan.sharedQueries());
         allocator = plan.allocator();
+        checkedExpressions = plan.checkedExpressions();
         this.bindings = bindings;
         this.layout = layout;
     }
@@ -196,6 +198,7 @@ final class PlanContext {
     }
 
     PlanTemplate buildTemplate(@Nullable WriteTemplate write) {
-        return new PlanTemplate(List.copyOf(stages), List.copyOf(scans), List.copyOf(pinnedValues), write);
+        return new PlanTemplate(
+                List.copyOf(stages), List.copyOf(scans), List.copyOf(pinnedValues), checkedExpressions, write);
     }
 }

@@ -25,7 +25,11 @@ final class BarrierRules {
     private BarrierRules() {}
 
     static boolean canPass(Expression conjunct, Sort sort) {
-        return isBarrier(sort) && !RowFailures.canFail(conjunct);
+        return isBarrier(sort) && !RowFailures.canFailDeliberately(conjunct);
+    }
+
+    static boolean containsBarrier(QueryNode tree) {
+        return QueryNodes.listNodes(tree).stream().anyMatch(node -> node instanceof Sort sort && isBarrier(sort));
     }
 
     /** Removes the barriers that hold nothing back, so that the joins of a view are ordered together with its reader's. */
@@ -48,7 +52,7 @@ final class BarrierRules {
     }
 
     private static Exposure addConditions(Exposure exposure, List<Expression> conditions) {
-        return exposure == Exposure.FALLIBLE_CONDITION || conditions.stream().anyMatch(RowFailures::canFail)
+        return exposure == Exposure.FALLIBLE_CONDITION || conditions.stream().anyMatch(RowFailures::canFailDeliberately)
                 ? Exposure.FALLIBLE_CONDITION
                 : Exposure.INFALLIBLE_CONDITION;
     }

@@ -1,11 +1,13 @@
 package gangway.planner.rewrite;
 
 import gangway.expression.Expression;
+import gangway.expression.function.RowFailures;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +19,11 @@ public final class LogicalRewriter {
 
     private final SharedQueries sharedQueries;
     private final ColumnAllocator allocator;
+    private final boolean hasBarrier;
+    private final Set<Expression> checkedExpressions = new LinkedHashSet<>();
 
     private LogicalRewriter(QueryNode tree, Set<Integer> inlinedIds) {
+        hasBarrier = BarrierRules.containsBarrier(tree);
         sharedQueries = new SharedQueries(tree, inlinedIds);
         allocator = ColumnAllocator.continueAfter(tree);
     }
@@ -33,7 +38,7 @@ public final class LogicalRewriter {
                     rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree);
             // Only the rewritten trees show which queries are better not shared.
             if (!inlinedIds.addAll(rewriter.sharedQueries.findPartlyReadIds())) {
-                return new LogicalPlan(root, queries, rewriter.allocator);
+                return new LogicalPlan(root, queries, rewriter.allocator, List.copyOf(rewriter.checkedExpressions));
             }
         }
     }
@@ -41,6 +46,14 @@ public final class LogicalRewriter {
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {
         QueryNode pruned = ColumnPruner.pruneColumns(
                 SubqueryMerger.mergeSubqueries(sharedQueries.replaceReferences(tree)), outputIds);
+        if (hasBarrier) {
+            // Inlining and inference can carry an expression from anywhere in the tree to a barrier.
+            QueryNodes.listNodes(pruned).stream()
+                    .filter(node -> !(node instanceof QueryNode.Generate))
+                    .flatMap(node -> QueryNodes.getExpressions(node).stream())
+                    .filter(RowFailures::dependsOnValidConstants)
+                    .forEach(checkedExpressions::add);
+        }
         QueryNode node =
                 FilterPushdown.pushFilters(BarrierRules.removeUnneededBarriers(FilterPushdown.pushFilters(pruned)));
         for (int round = 0; round < MAX_INFERENCE_ROUNDS; round++) {

@@ -1,6 +1,7 @@
 package gangway.planner.template;
 
 import gangway.expression.Expression;
+import gangway.expression.function.RowFailures;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Project;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param stages indexed by stage id; a stage precedes its consumer
  * @param plannedScans indexed by scan id, as bound to the values for which the plan was optimized
  * @param pinnedValues the expressions whose values are built into the plan
+ * @param checkedExpressions an invalid constant in these fails the binding, because an error for a row could reveal a
+ *     row that a view removes
  */
 public record PlanTemplate(
         List<StageTemplate> stages,
         List<BoundScan> plannedScans,
         List<PinnedValue> pinnedValues,
+        List<Expression> checkedExpressions,
         @Nullable WriteTemplate write) {
     /** A scan whose estimate changes by more than this factor may need another join order or distribution. */
     private static final double MAX_ESTIMATE_RATIO = 4;
@@ -57,6 +61,11 @@ public record PlanTemplate(
     }
 
     private BoundPlan bindStages(Bindings bindings, List<BoundScan> scans) {
+        for (Expression expression : checkedExpressions) {
+            for (Expression check : RowFailures.listConstantChecks(bindings.foldConstants(expression))) {
+                var _ = bindings.evaluateConstant(check);
+            }
+        }
         double workRatio = computeRatio(sumRowCounts(scans), sumRowCounts(plannedScans));
         List<StageTemplate> boundStages = new ArrayList<>();
         for (StageTemplate stage : stages) {
