@@ -1,0 +1,36 @@
+# View barriers: errors and measurements reveal removed rows
+
+## Found by
+
+A lead of the independent test of clients and security on 0.4.0, followed with 26 conditions on a running cluster.
+
+## Symptom
+
+`WHERE CASE WHEN note = 'secret' THEN 1 / 0 END = 1` failed only if a row that the view removes had that note. Repeated
+guesses reveal any value. An invalid pattern, unit or length, and a cast of a conditional date or `bigint`, did the
+same. `EXPLAIN ANALYZE` and the console counted the removed rows that match a condition.
+
+## Cause
+
+`RowFailures` assumes that an invalid constant fails for all rows or for none. That holds only for the rows that reach
+it, and the reader chooses those.
+
+## Fix
+
+In a query with a barrier, each binding evaluates such constants, and calls each function that depends on them with a
+sample value. An error therefore no longer depends on rows. Keeping all those conditions above the barrier would have
+ended the pruning for `day > current_date - 30`. A function or cast of a conditional date, a pattern array and
+`bigint::oid` do stay above it. Measurements need `SELECT` on the scanned tables.
+
+Left: estimates and run times depend on removed rows. A function or cast of a date still passes the barrier, and fails
+for a date at the limits of `timestamp`.
+
+## Test
+
+`ViewSecurityTest.failsIndependentlyOfFilteredRows` (11 conditions) and `showsMeasurementsOnlyToReadersOfTheTables` fail
+without the fix.
+
+## Cost
+
+A query on a view fails for an invalid constant that no row reaches. `LIKE ANY` on a filtering view is evaluated after
+the view. A reader without `SELECT` on a view's tables sees no measurements, even if the view removes no rows.
