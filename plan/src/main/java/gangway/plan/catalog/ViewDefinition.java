@@ -48,10 +48,20 @@ public record ViewDefinition(
 
     /** Returns the names that {@code querySql} has for the columns of {@code dependency}, by id and in their original order. */
     public Map<Integer, String> getOriginalColumnNames(Relation dependency) {
-        // The column ids of a system table are not stable between releases.
-        return originalColumnNames.isEmpty() || dependency instanceof VirtualTableDefinition
-                ? getColumnNames(dependency)
-                : originalColumnNames.get(dependencies.indexOf(dependency.name()));
+        if (originalColumnNames.isEmpty()) {
+            return getColumnNames(dependency);
+        }
+        Map<Integer, String> namesByStoredId = originalColumnNames.get(dependencies.indexOf(dependency.name()));
+        if (!(dependency instanceof VirtualTableDefinition)) {
+            return namesByStoredId;
+        }
+        // A release may add columns to a system table, which changes its ids. A removed column gets an unused id.
+        Map<String, Integer> currentIds = dependency.columns().stream()
+                .collect(ImmutableMap.toImmutableMap(ColumnDefinition::name, ColumnDefinition::id));
+        return namesByStoredId.entrySet().stream()
+                .collect(ImmutableMap.toImmutableMap(
+                        column -> currentIds.getOrDefault(column.getValue(), Integer.MAX_VALUE - column.getKey()),
+                        Map.Entry::getValue));
     }
 
     /** Returns the current column names of {@code relation}, by id and in order. */
