@@ -42,7 +42,15 @@ public record ClusterFile(int formatVersion, ClusterSettings settings, List<Loca
                 throw new StartupException("%s has format_version %s, but this release reads only version %s"
                         .formatted(file, formatVersion, FORMAT_VERSION));
             }
-            return MAPPER.treeToValue(contents, ClusterFile.class);
+            ClusterFile stored = MAPPER.treeToValue(contents, ClusterFile.class);
+            // The stored paths are those of the original if the directory is a copy.
+            Path realDirectory = directory.toRealPath();
+            return new ClusterFile(
+                    formatVersion,
+                    stored.settings,
+                    stored.nodes.stream()
+                            .map(node -> createNode(realDirectory, node.name(), node.role(), node.pid(), node.port()))
+                            .toList());
         } catch (JacksonException exception) {
             throw new StartupException(
                     "cannot parse %s: %s".formatted(file, exception.getOriginalMessage()), exception);

@@ -36,6 +36,18 @@ final class ClusterLayoutTest {
     }
 
     @Test
+    void copiedClusterUsesItsOwnDirectories(@TempDir Path copy) throws IOException {
+        ClusterFile.assignNodes(directory, ClusterSettings.DEFAULT, List.of()).write(directory);
+        Files.copy(directory.resolve("cluster.json"), copy.resolve("cluster.json"));
+
+        LocalNode node = ClusterFile.read(copy).findNode("worker-0");
+
+        assertThat(node.dataDirectory())
+                .isEqualTo(copy.toRealPath().resolve("worker-0").toString());
+        assertThat(node.logFile()).startsWith(copy.toRealPath().toString());
+    }
+
+    @Test
     void refusesUnknownFormatVersionWhateverItsFields() throws IOException {
         Files.writeString(directory.resolve("cluster.json"), "{\"format_version\": 99, \"settings\": []}");
 
