@@ -20,6 +20,9 @@ final class BatchRowStream implements RowStream {
     private boolean isComplete;
     private boolean isClosed;
 
+    /** Stays set if a read throws. Clients discard the rows of a failed statement, so a later read would skip them. */
+    private boolean isReading;
+
     BatchRowStream(Batch rows) {
         this(rows, () -> {});
     }
@@ -42,6 +45,11 @@ final class BatchRowStream implements RowStream {
         if (isClosed && !isComplete) {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the cursor was closed before its last row was read");
         }
+        if (isReading) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot be read after a failed fetch");
+        }
+        isReading = true;
         long rowCount = 0;
         while (rowCount < maxRowCount && !isComplete) {
             if (nextRowIndex == batch.rowCount()) {
@@ -52,6 +60,7 @@ final class BatchRowStream implements RowStream {
                 rowCount++;
             }
         }
+        isReading = false;
         return rowCount;
     }
 
