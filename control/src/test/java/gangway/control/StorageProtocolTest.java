@@ -412,7 +412,7 @@ final class StorageProtocolTest {
     /** Forces a recovery, and restarts the coordinator, and the workers with their files. */
     private void recoverCluster(ClusterSnapshot recoveryPoint) {
         coordinator.setConnected(false);
-        fixture.manager.restoreSnapshot(new ClusterStateMachine(recoveryPoint).createRecoverySnapshot());
+        fixture.manager.restoreSnapshot(new ClusterStateMachine(recoveryPoint).createRecoverySnapshot(0));
         fixture.storageWorkers.replaceAll((name, stopped) -> {
             StorageWorker restarted = new StorageWorker(fixture, name);
             restarted.files.addAll(stopped.files);

@@ -86,7 +86,7 @@ final class TicketLifeCycleTest {
         ClusterStateMachine survivor = new ClusterStateMachine(cluster.manager.createSnapshot());
         first.createTeam("lost", createLimit(4));
 
-        cluster.manager.restoreSnapshot(survivor.createRecoverySnapshot());
+        cluster.manager.restoreSnapshot(survivor.createRecoverySnapshot(0));
         cluster.advanceTime(1_000);
 
         assertThat(first.controller.getCatalog().teams()).containsOnlyKeys("a");

@@ -3,6 +3,7 @@ package gangway.manager;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
@@ -63,6 +64,11 @@ final class ControllerHost implements RaftHost {
         controller.setReplicatedStateIndex(
                 recoveryHorizon.updateStateIndex(progress, controller.getState().getStateIndex(), clock.getAsLong()));
         controller.onTick(clock.getAsLong());
+    }
+
+    /** Returns a worker's proof that the log lacks committed entries, or null. */
+    LogRecord.@Nullable ReportLostHistory findLoss() {
+        return controller.getState().getHistory().getLoss();
     }
 
     /** Returns an entry with the commands that have arrived since the last call, or null if there is nothing to log. */

@@ -62,7 +62,7 @@ public final class ForcedRecovery {
         HardState hardState = contents.state().hardState().startNextGeneration();
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
-        byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot());
+        byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot(System.currentTimeMillis()));
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());

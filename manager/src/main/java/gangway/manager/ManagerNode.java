@@ -3,12 +3,15 @@ package gangway.manager;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.catalog.RepairWarmUp;
+import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.DiskWrite;
 import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.RaftReplica.Status;
+import gangway.manager.store.RaftFiles;
 import gangway.node.NodeConfig;
+import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
@@ -186,8 +189,29 @@ public final class ManagerNode implements AutoCloseable {
                 replica.controller().onTick(replica.raft().getReplicationProgress());
                 logStatus(replica.raft().getStatus());
             });
+            stopIfHistoryIsLost();
             Uninterruptibles.sleepUninterruptibly(isReplaying() ? REPLAY_TICK_INTERVAL : TICK_INTERVAL);
         }
+    }
+
+    /** Ends the process, through the timer's handler of uncaught exceptions, instead of serving an outdated state. */
+    private synchronized void stopIfHistoryIsLost() {
+        LogRecord.ReportLostHistory loss =
+                openReplica == null ? null : openReplica.controller().findLoss();
+        if (loss == null) {
+            return;
+        }
+        closeReplica();
+        try (RaftFiles files = new RaftFiles(config.dataDirectory(), ManagerGroup.formatMembers(group.addresses()))) {
+            files.markDamaged();
+        } catch (IOException exception) {
+            LOG.warn("Cannot mark the Raft log as damaged: {}", exception.toString());
+        }
+        throw new StartupException(
+                ("worker \"%s\" has seen commits that the managers' log lacks (index %s), so the managers"
+                                + " have started from old copies of their data directories or have lost the end of their logs; restore"
+                                + " their latest directories, or accept the loss with \"gangway recover\"")
+                        .formatted(loss.workerName(), Math.max(loss.position().stateIndex(), loss.maxWriteId())));
     }
 
     private synchronized boolean isReplaying() {

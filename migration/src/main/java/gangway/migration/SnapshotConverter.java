@@ -22,6 +22,7 @@ final class SnapshotConverter {
                 List.of(),
                 List.of(),
                 List.of(),
-                AdmissionPass.Snapshot.EMPTY);
+                AdmissionPass.Snapshot.EMPTY,
+                null);
     }
 }

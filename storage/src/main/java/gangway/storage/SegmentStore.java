@@ -38,6 +38,7 @@ public final class SegmentStore implements AutoCloseable {
     private final SegmentLog log;
     private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
     private final Map<SegmentId, OpenSegment> openSegments = new ConcurrentHashMap<>();
+    private final AtomicLong maxWriteId = new AtomicLong();
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
     /** Opens or creates a store that gives each new segment its own file, and deletes the files of unfinished writes. */
@@ -60,7 +61,7 @@ public final class SegmentStore implements AutoCloseable {
             String name = file.getFileName().toString();
             Matcher matcher = SEGMENT_FILE_NAME.matcher(name);
             if (matcher.matches()) {
-                storedIds.add(new SegmentId(
+                addStoredId(new SegmentId(
                         Long.parseLong(matcher.group(1)),
                         Integer.parseInt(matcher.group(2)),
                         Long.parseLong(matcher.group(3))));
@@ -89,6 +90,11 @@ public final class SegmentStore implements AutoCloseable {
 
     public boolean hasSegment(SegmentId id) {
         return storedIds.contains(id);
+    }
+
+    /** Returns the highest write id of the segments that the store has held since it was opened, or 0. */
+    public long getMaxWriteId() {
+        return maxWriteId.get();
     }
 
     /** Returns a live, sorted view, which may be iterated during changes. */
@@ -208,15 +214,20 @@ public final class SegmentStore implements AutoCloseable {
             closeSegment(id);
         }
         DiskFiles.syncPath(directory);
-        storedIds.add(id);
+        addStoredId(id);
     }
 
     /** Lists a segment of the log, unless it was deleted meanwhile. An earlier copy may have had its own file. */
     private synchronized void publishLoggedSegment(SegmentId id) throws IOException {
-        if (log.findSegment(id) != null && !storedIds.add(id)) {
+        if (log.findSegment(id) != null && !addStoredId(id)) {
             Files.deleteIfExists(getPath(id));
             closeSegment(id);
         }
+    }
+
+    private boolean addStoredId(SegmentId id) {
+        maxWriteId.accumulateAndGet(id.writeId(), Math::max);
+        return storedIds.add(id);
     }
 
     private OpenSegment openSegment(SegmentId id) {

@@ -30,7 +30,7 @@ final class MembershipFile {
 
     private final String workerName;
     private final List<Path> invalidCopies = new ArrayList<>();
-    private long clusterId;
+    private volatile long clusterId;
 
     MembershipFile(Path path, String workerName) throws IOException {
         this.workerName = workerName;

@@ -3,6 +3,7 @@ package gangway.worker;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import gangway.columnar.SqlException;
+import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.WorkerMessage;
 import gangway.node.NodeConfig;
@@ -95,7 +96,12 @@ final class WarmUpCluster implements AutoCloseable {
             endpoint.send(
                     sender,
                     new WorkerMessage.HeartbeatReply(
-                            heartbeat.identity().bootId(), CLUSTER_ID, workerIndex, REGISTRATION_INDEX, null));
+                            heartbeat.identity().bootId(),
+                            CLUSTER_ID,
+                            workerIndex,
+                            REGISTRATION_INDEX,
+                            null,
+                            HistoryPosition.START));
             endpoint.send(sender, new WorkerMessage.CoordinatorHeartbeat(0));
         }
     }

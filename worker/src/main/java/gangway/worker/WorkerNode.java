@@ -40,6 +40,10 @@ public final class WorkerNode implements AutoCloseable {
 
     private final Duration stopTimeout;
     private final NodeTimer timer = new NodeTimer("worker-timer");
+    /** Has its own thread, so that a slow disk delays no heartbeat. */
+    private final NodeTimer positionTimer = new NodeTimer("position-writer");
+
+    private final Runnable storePosition;
     private final RpcEndpoint endpoint;
     private final SegmentStore store;
     private final SegmentTransfer transfer;
@@ -74,10 +78,14 @@ public final class WorkerNode implements AutoCloseable {
                 config.advertisedHost(),
                 options.threadCapacity(),
                 options.coreCount());
+        PositionFile positionFile = new PositionFile(directory.resolve("position"));
         WorkerController controller = new WorkerController(
                 identity,
                 membership.getClusterId(),
-                config.managers().stream().map(NodeAddress::toString).toList());
+                config.managers().stream().map(NodeAddress::toString).toList(),
+                positionFile.readPosition(membership.getClusterId()),
+                store::getMaxWriteId);
+        storePosition = () -> positionFile.storePosition(membership.getClusterId(), controller.getPosition());
         long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
         memoryPool = new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity());
         TaskServices services = new TaskServices(
@@ -124,6 +132,8 @@ public final class WorkerNode implements AutoCloseable {
                 () -> scheduler.onTick(/* isMemoryScarce= */ node.memoryPool.isHalfFull()));
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
         node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
+        node.positionTimer.schedulePeriodic(
+                Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS / 4), node.storePosition);
         return node;
     }
 
@@ -143,6 +153,8 @@ public final class WorkerNode implements AutoCloseable {
         timer.close();
         endpoint.close();
         queries.failAllQueries();
+        positionTimer.close();
+        storePosition.run();
         maintenance.close();
         transfer.close();
         store.close();

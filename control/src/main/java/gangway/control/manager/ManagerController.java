@@ -51,6 +51,8 @@ public final class ManagerController {
     private ClusterHealth health = ClusterHealth.HEALTHY;
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
+    /** The {@link LogEntry#epochId} of the current term, or 0 before its first entry. */
+    private long epochId;
 
     /**
      * Creates a controller that tells {@code warnings} why it proposes each expiry and each worker's death.
@@ -72,6 +74,7 @@ public final class ManagerController {
     /** Reports that this manager leads {@code term} and has applied every entry of earlier terms. Terms increase. */
     public List<OutboundMessage> onLeadershipGained(long term, long nowMillis) {
         context.leaderTerm = term;
+        epochId = 0;
         context.proposals.clear();
         synchronizeClusterTime(nowMillis);
         coordinatorMonitor.onLeadershipGained(context.silenceClock.getTimeMillis(nowMillis));
@@ -162,12 +165,15 @@ public final class ManagerController {
                 byteCount += RECORD_BYTES + estimateCostBytes(logRecord);
             }
         }
+        epochId = epochId == 0 ? wallTimeMillis : epochId;
         return new LogEntry(
                 nowMillis + clusterTimeOffsetMillis,
                 wallTimeMillis,
                 records,
                 LogEntry.CURRENT_POLICY_VERSION,
-                context.state.getLastAdmissions());
+                context.state.getLastAdmissions(),
+                LogEntry.CURRENT_RULE_VERSION,
+                epochId);
     }
 
     /** Applies a committed entry. Every manager applies every entry, in log order. */

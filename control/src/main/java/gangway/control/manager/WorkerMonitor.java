@@ -12,6 +12,7 @@ import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.state.ClusterStateMachine;
+import gangway.control.state.LogHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -46,12 +47,17 @@ final class WorkerMonitor {
             trackNewWorkers(timeMillis);
             heardAtMillis.set(worker.index(), timeMillis);
         }
-        if (!context.isLeader()) {
+        LogHistory history = context.state.getHistory();
+        if (!context.isLeader() || history.getLoss() != null) {
             return;
         }
         String refusal = findRefusal(heartbeat, isRegistered ? worker : null);
         if (refusal != null) {
             sendMessage(identity, new WorkerMessage.RegistrationRefusal(identity.bootId(), refusal));
+        } else if (!history.containsState(heartbeat.position(), heartbeat.maxWriteId())) {
+            // Without a reply, the worker gets no manifest and deletes nothing.
+            context.proposals.add(
+                    new LogRecord.ReportLostHistory(identity.name(), heartbeat.position(), heartbeat.maxWriteId()));
         } else if (worker != null && isRegistered) {
             if (!worker.isAlive()) {
                 proposeChanges(
@@ -122,7 +128,8 @@ final class WorkerMonitor {
                         state.getClusterId(),
                         worker.index(),
                         worker.registrationIndex(),
-                        needsLiveGrants ? state.listLiveGrants(worker.index()) : null));
+                        needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
+                        state.getHistory().getPosition()));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousAdmissions the decisions of the pass that ended the previous entry, which let a release with another
  *     policy replay the log; null if the leader could not reproduce them
  * @param ruleVersion the leader's {@link #CURRENT_RULE_VERSION}; 0 up to release 0.4.0
+ * @param epochId the wall time of the first entry of the leader's term; 0 continues the previous epoch
  */
 public record LogEntry(
         long clusterTimeMillis,
@@ -19,7 +20,8 @@ public record LogEntry(
         List<LogRecord> records,
         int policyVersion,
         @Nullable List<Admission> previousAdmissions,
-        int ruleVersion) {
+        int ruleVersion,
+        long epochId) {
     /** Increases with each release whose stored records need a conversion. */
     public static final int CURRENT_FORMAT_VERSION = 3;
 
@@ -35,7 +37,7 @@ public record LogEntry(
             List<LogRecord> records,
             int policyVersion,
             @Nullable List<Admission> previousAdmissions) {
-        this(clusterTimeMillis, wallTimeMillis, records, policyVersion, previousAdmissions, CURRENT_RULE_VERSION);
+        this(clusterTimeMillis, wallTimeMillis, records, policyVersion, previousAdmissions, CURRENT_RULE_VERSION, 0);
     }
 
     /** Creates an entry that follows a pass without admissions. */

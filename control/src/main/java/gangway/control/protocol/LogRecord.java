@@ -10,7 +10,8 @@ public sealed interface LogRecord
                 LogRecord.RegisterCoordinator,
                 LogRecord.ExpireLease,
                 LogRecord.RegisterWorker,
-                LogRecord.ChangeCatalog {
+                LogRecord.ChangeCatalog,
+                LogRecord.ReportLostHistory {
 
     record RegisterCoordinator(CoordinatorIdentity identity) implements LogRecord {}
 
@@ -21,4 +22,7 @@ public sealed interface LogRecord
 
     /** The leader's own changes: liveness, storage reports and replica assignments. */
     record ChangeCatalog(List<CatalogChange> changes) implements LogRecord {}
+
+    /** A worker has seen a state, or stores a write, that the leader does not find in its log. */
+    record ReportLostHistory(String workerName, HistoryPosition position, long maxWriteId) implements LogRecord {}
 }

@@ -47,14 +47,28 @@ public sealed interface ManagerMessage
      * Registers a worker or shows that it is alive.
      *
      * @param rejectIndex the index of the newest list of live grants that the worker has
+     * @param position the latest state that this or an earlier boot has seen
+     * @param maxWriteId the highest write id of the worker's files, which may be later than {@code position}
      */
     record Heartbeat(
             WorkerIdentity identity,
             long clusterId,
             long rejectIndex,
             boolean requestsLiveGrants,
-            @Nullable ManifestRequest manifestRequest)
-            implements ManagerMessage {}
+            @Nullable ManifestRequest manifestRequest,
+            HistoryPosition position,
+            long maxWriteId)
+            implements ManagerMessage {
+        /** Creates the heartbeat of a worker without a disk. */
+        public Heartbeat(
+                WorkerIdentity identity,
+                long clusterId,
+                long rejectIndex,
+                boolean requestsLiveGrants,
+                @Nullable ManifestRequest manifestRequest) {
+            this(identity, clusterId, rejectIndex, requestsLiveGrants, manifestRequest, HistoryPosition.START, 0);
+        }
+    }
 
     /** The differences between a worker's disk and a {@link StorageManifest}. */
     record StorageReport(long bootId, CatalogChange.ReportFiles report) implements ManagerMessage {}

@@ -14,7 +14,9 @@ public sealed interface WorkerMessage {
             long clusterId,
             int workerIndex,
             long registrationIndex,
-            @Nullable LiveGrants liveGrants) implements WorkerMessage {}
+            @Nullable LiveGrants liveGrants,
+            HistoryPosition position)
+            implements WorkerMessage {}
 
     /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */
     record ManifestReply(long bootId, StorageManifest manifest) implements WorkerMessage {}

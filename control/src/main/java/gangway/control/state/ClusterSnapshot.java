@@ -5,6 +5,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.protocol.LostWrites;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The whole replicated state as an immutable value, which any thread may encode. */
 public record ClusterSnapshot(
@@ -19,16 +20,18 @@ public record ClusterSnapshot(
         List<DeferredReply> deferredReplies,
         List<LostWrites> lostWrites,
         List<SnapshotPins.Pin> pins,
-        AdmissionPass.Snapshot admissionPass) {
+        AdmissionPass.Snapshot admissionPass,
+        LogHistory.@Nullable Snapshot history) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
+    private static final long INDEXES_PER_MILLISECOND = 1_000;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
 
     /** Removes the coordinators, and advances all counters so that no ticket, write or table gets the id of a lost one. */
-    ClusterSnapshot skipLostHistory(long firstLostWriteId) {
-        LostWrites lost = new LostWrites(firstLostWriteId, stateIndex + SKIPPED_INDEX_COUNT);
+    ClusterSnapshot skipLostHistory(long firstLostWriteId, long wallTimeMillis) {
+        LostWrites lost = new LostWrites(firstLostWriteId, skipLostIds(stateIndex, wallTimeMillis));
         return new ClusterSnapshot(
                 clusterId,
-                stateIndex + SKIPPED_INDEX_COUNT,
+                lost.lastWriteId(),
                 clusterTimeMillis,
                 catalog,
                 fences,
@@ -36,7 +39,7 @@ public record ClusterSnapshot(
                         coordinators.lastCoordinatorId() + SKIPPED_COORDINATOR_COUNT, List.of()),
                 scheduler,
                 new TicketRegistry.Snapshot(
-                        tickets.lastTicketId() + SKIPPED_INDEX_COUNT,
+                        skipLostIds(tickets.lastTicketId(), wallTimeMillis),
                         tickets.lastAdmissionIndex(),
                         tickets.liveTickets(),
                         tickets.history(),
@@ -45,6 +48,13 @@ public record ClusterSnapshot(
                 deferredReplies,
                 Stream.concat(lostWrites.stream(), Stream.of(lost)).toList(),
                 pins,
-                admissionPass);
+                admissionPass,
+                null);
+    }
+
+    /** The lost history may include another recovery. No counter grows as fast as the clock, which is therefore above its ids too. */
+    private static long skipLostIds(long lastId, long wallTimeMillis) {
+        long clockId = wallTimeMillis * INDEXES_PER_MILLISECOND;
+        return clockId > lastId ? clockId : lastId + SKIPPED_INDEX_COUNT;
     }
 }

@@ -57,7 +57,8 @@ public final class ClusterStateMachine {
             List.of(),
             List.of(),
             List.of(),
-            AdmissionPass.Snapshot.EMPTY);
+            AdmissionPass.Snapshot.EMPTY,
+            null);
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
@@ -69,6 +70,7 @@ public final class ClusterStateMachine {
     private final TicketRegistry tickets;
     private final AdmissionPass admissionPass;
     private final SnapshotPins pins;
+    private final LogHistory history;
     private final List<DeferredReply> deferredReplies;
 
     private final List<LostWrites> lostWrites;
@@ -85,6 +87,7 @@ public final class ClusterStateMachine {
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
         lostWrites = snapshot.lostWrites();
+        history = new LogHistory(context, snapshot.history());
         pins = new SnapshotPins(snapshot.pins());
         deferredReplies = new ArrayList<>(snapshot.deferredReplies());
         coordinators = new CoordinatorRegistry(snapshot.coordinators());
@@ -108,6 +111,7 @@ public final class ClusterStateMachine {
         }
         context.ruleVersion = entry.ruleVersion();
         admissionPass.completePreviousPass(entry, catalog);
+        history.enterEpoch(entry.epochId(), listOpenWriteIds());
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
         context.wallTimeMillis = entry.wallTimeMillis();
         coordinators.removeObsoleteCoordinators(context.clusterTimeMillis);
@@ -119,6 +123,7 @@ public final class ClusterStateMachine {
         tickets.enforceDeadlines(catalog);
         sendDeferredReplies();
         admissionPass.runPass(entry, catalog);
+        history.recordWrites(listOpenWriteIds());
         return coordinators.drainNotifiedCoordinators();
     }
 
@@ -163,6 +168,10 @@ public final class ClusterStateMachine {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public LogHistory getHistory() {
+        return history;
     }
 
     public CoordinatorRegistry getCoordinators() {
@@ -224,17 +233,19 @@ public final class ClusterStateMachine {
                 List.copyOf(deferredReplies),
                 lostWrites,
                 pins.listPins(),
-                admissionPass.createSnapshot());
+                admissionPass.createSnapshot(),
+                history.createSnapshot());
     }
 
     /**
      * Returns the state from which forced recovery starts. It has no coordinators, because one that is still running may
      * have received events that this state lacks. It registers again.
      */
-    public ClusterSnapshot createRecoverySnapshot() {
+    public ClusterSnapshot createRecoverySnapshot(long wallTimeMillis) {
         long firstLostWriteId = listOpenWriteIds().stream().findFirst().orElse(context.stateIndex + 1);
         coordinators.listLeaseHolders().forEach(this::expireLease);
-        return createSnapshot().skipLostHistory(firstLostWriteId);
+        return createSnapshot()
+                .skipLostHistory(Math.min(firstLostWriteId, history.findFirstLostWriteId()), wallTimeMillis);
     }
 
     private void applyRecord(LogRecord logRecord) {
@@ -252,6 +263,7 @@ public final class ClusterStateMachine {
                     expireLease(coordinator);
                 }
             }
+            case LogRecord.ReportLostHistory report -> history.checkReport(report);
             case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
             case LogRecord.ChangeCatalog(List<CatalogChange> changes) ->
                 publishCatalog(catalog.applyChanges(changes), changes);

@@ -3,6 +3,7 @@ package gangway.control.worker;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.Timeouts;
@@ -10,6 +11,7 @@ import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.WorkerGrant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +33,35 @@ public final class WorkerController {
     private final WorkerLedger ledger;
     private final ManifestSchedule manifests = new ManifestSchedule();
 
+    private final LongSupplier maxWriteId;
     private long clusterId;
+    private volatile HistoryPosition position;
     private long nextHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextUrgentHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextSyncAtMillis = Long.MIN_VALUE;
 
     private long requestedFence;
 
-    /** Creates the controller of one boot. {@code storedClusterId} is 0 if the data directory is new. */
+    /** Creates the controller of a worker that stores nothing. */
     public WorkerController(WorkerIdentity identity, long storedClusterId, List<String> managerAddresses) {
+        this(identity, storedClusterId, managerAddresses, HistoryPosition.START, () -> 0);
+    }
+
+    /**
+     * Creates the controller of one boot.
+     *
+     * @param storedClusterId 0 if the data directory is new
+     * @param storedPosition a result of {@link #getPosition} in an earlier boot
+     * @param maxWriteId returns the highest write id of the worker's files
+     */
+    public WorkerController(
+            WorkerIdentity identity,
+            long storedClusterId,
+            List<String> managerAddresses,
+            HistoryPosition storedPosition,
+            LongSupplier maxWriteId) {
+        this.maxWriteId = maxWriteId;
+        position = storedPosition;
         this.identity = identity;
         this.managerAddresses = List.copyOf(managerAddresses);
         clusterId = storedClusterId;
@@ -132,6 +154,11 @@ public final class WorkerController {
         return ledger.isFinished(grantIndex);
     }
 
+    /** Returns the latest state of the managers that the worker has seen. Unlike the other methods, it is thread-safe. */
+    public HistoryPosition getPosition() {
+        return position;
+    }
+
     public int getTombstoneCount() {
         return ledger.getTombstoneCount();
     }
@@ -147,6 +174,9 @@ public final class WorkerController {
             effects.add(new WorkerEffect.Registered(reply.workerIndex(), clusterId));
             ledger.applyRegistration(reply.workerIndex(), reply.registrationIndex());
         }
+        if (reply.position().stateIndex() > position.stateIndex()) {
+            position = reply.position();
+        }
         if (reply.liveGrants() != null) {
             ledger.applyLiveGrants(reply.liveGrants());
             nextSyncAtMillis = nowMillis + SYNC_INTERVAL_MILLIS;
@@ -159,7 +189,13 @@ public final class WorkerController {
         boolean requestsLiveGrants = nowMillis >= nextSyncAtMillis && ledger.getTombstoneCount() > 0;
 
         sendToManagers(new ManagerMessage.Heartbeat(
-                identity, clusterId, ledger.getRejectIndex(), requestsLiveGrants, manifests.createRequest(nowMillis)));
+                identity,
+                clusterId,
+                ledger.getRejectIndex(),
+                requestsLiveGrants,
+                manifests.createRequest(nowMillis),
+                position,
+                maxWriteId.getAsLong()));
     }
 
     private void sendToManagers(ManagerMessage message) {

@@ -3,6 +3,7 @@ package gangway.control.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.LiveGrants;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.WorkerGrant;
@@ -68,7 +69,12 @@ final class WorkerControllerTest {
     private List<WorkerEffect> receiveLiveGrants(long stateIndex, long... grantIndexes) {
         return worker.onMessage(
                 new WorkerMessage.HeartbeatReply(
-                        BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes)),
+                        BOOT_ID,
+                        1,
+                        0,
+                        REGISTRATION_INDEX,
+                        new LiveGrants(stateIndex, grantIndexes),
+                        HistoryPosition.START),
                 0);
     }
 

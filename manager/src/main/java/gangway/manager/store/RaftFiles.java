@@ -107,6 +107,16 @@ public final class RaftFiles implements RaftStorage, Closeable {
         return new Contents(header.members(), StoredState.combineFiles(hardState, snapshot, header.base(), entries));
     }
 
+    /** Records that the stored log lacks committed entries, so that it no longer counts toward a majority of intact logs. */
+    public void markDamaged() throws IOException {
+        StoredState state = readContents().state();
+        copyDamagedFiles();
+        replaceLog(
+                state.hardState().withDiskStatus(DiskStatus.DAMAGED),
+                state.snapshot().position(),
+                state.entries());
+    }
+
     /** Keeps both files before they are replaced, because they may hold the only copy of some entries. */
     private void copyDamagedFiles() throws IOException {
         for (Path file : List.of(logFile, snapshotFile)) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.query.FailureCause;
@@ -34,6 +35,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
     final Map<Long, WorkerGrant> runningGrants = new LinkedHashMap<>();
 
     private long storedClusterId;
+    private HistoryPosition storedPosition = HistoryPosition.START;
     private @Nullable Boot boot;
 
     SimulatedWorker(Simulation simulation, String name) {
@@ -47,6 +49,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
 
     @Override
     void onCrash() {
+        storedPosition = getBoot().controller.getPosition();
         runningGrants.clear();
         if (loop.drawBoolean(0.5)) {
             simulation.managers.forEach(manager -> manager.onConnectionLost(name));
@@ -116,7 +119,9 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                         simulation.scenario.threadCapacity(),
                         1),
                 storedClusterId,
-                simulation.listManagerAddresses());
+                simulation.listManagerAddresses(),
+                storedPosition,
+                () -> files.stream().mapToLong(FileId::writeId).max().orElse(0));
         final StorageReconciler reconciler = new StorageReconciler(SimulatedWorker.this, this::mayReadTable);
         final Map<Long, TaskMessage.Start> starts = new HashMap<>();
         final Map<Long, String> coordinatorAddresses = new HashMap<>();

@@ -89,7 +89,8 @@ final class ReleasedLogTest {
                 List.of(),
                 last.policyVersion(),
                 log.finalState().admissionPass().lastAdmissions(),
-                last.ruleVersion()));
+                last.ruleVersion(),
+                last.epochId()));
         return replayLog(entries).finalState();
     }
 

@@ -1,0 +1,66 @@
+package gangway.tests.manager;
+
+import static gangway.tests.fixture.GangwayCommand.runGangway;
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class OldManagerDiskTest {
+    @ParameterizedTest(name = "statement={0}")
+    @ValueSource(strings = {"INSERT INTO numbers VALUES (2)", "DROP TABLE numbers"})
+    void managerStopsUntilItGetsItsLatestDirectoryOrIsRecovered(String statement) throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            Path directory = Path.of(cluster.getNode("manager-0").dataDirectory());
+            Path workerDirectory = Path.of(cluster.getNode("worker-0").dataDirectory());
+            Path oldCopy = cluster.getDirectory().resolve("old-copy");
+            Path latestCopy = cluster.getDirectory().resolve("latest-copy");
+            boolean isWrite = statement.startsWith("INSERT");
+            cluster.executeSql("CREATE TABLE numbers WITH (shards = 1) AS SELECT 1 AS id");
+            cluster.stopCluster();
+            copyDirectory(directory, oldCopy);
+            cluster.startCluster();
+            cluster.executeSql(statement);
+            cluster.stopCluster();
+            Files.move(directory, latestCopy);
+            Files.move(oldCopy, directory);
+
+            cluster.startNode("manager-0");
+            cluster.startNode("worker-0");
+            waitUntilAsserted(
+                    () -> assertThat(Path.of(cluster.getNode("manager-0").logFile()))
+                            .content()
+                            .contains("has seen commits", "gangway recover"));
+            waitUntilAsserted(
+                    () -> assertThat(cluster.getNode("manager-0").findProcess()).isEmpty());
+
+            if (isWrite) {
+                runGangway("recover", "--data-directory", directory, "--accept-data-loss")
+                        .requireSuccess();
+                cluster.startCluster();
+                waitUntilAsserted(
+                        () -> assertThat(workerDirectory.resolve("quarantine")).isNotEmptyDirectory());
+                assertThat(cluster.queryRows("SELECT id FROM numbers")).containsExactly("1");
+            } else {
+                cluster.deleteNodeData("manager-0");
+                Files.move(latestCopy, directory);
+                cluster.startCluster();
+                assertThat(cluster.queryRows("SELECT count(*) FROM gangway.shards"))
+                        .containsExactly("0");
+            }
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        Files.createDirectory(target);
+        for (Path file : MoreFiles.listFiles(source)) {
+            Files.copy(file, target.resolve(file.getFileName()));
+        }
+    }
+}
