@@ -396,6 +396,22 @@ final class StorageProtocolTest {
     }
 
     @Test
+    void keepsAnAbortedWriteWhileTheLogOfAManagerMayEndWithItsCommit() {
+        createTables(1);
+        long writeId = openWrite();
+        storeFiles(1, writeId, /* isCompaction= */ false);
+        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+
+        coordinator.performEffects(coordinator.controller.abortWrites(List.of(writeId), ControlFixture.CANCELLED));
+        fixture.advanceTime(25_000);
+        assertThat(getWorker(0).files).contains(new FileId(1, 0, writeId));
+
+        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+        fixture.advanceTime(1_200);
+        assertDisksMatchCatalog();
+    }
+
+    @Test
     void deletesObsoleteFilesOfTheRecoveryPoint() {
         createTables(2);
         recoverCluster(fixture.manager.createSnapshot());

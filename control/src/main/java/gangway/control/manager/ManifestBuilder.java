@@ -50,7 +50,7 @@ final class ManifestBuilder {
         placement = context.placementIndex;
         writes = new WriteStatus(
                 state.listOpenWriteIds(), state.listAbortedWriteIds(request.stateIndex()), state.listLostWrites());
-        pins = request.needsPins()
+        pins = request.needsPins() || !writes.abortedWriteIds().isEmpty()
                 ? new FilePins(
                         state.listLiveGrants(workerIndex), state.listSnapshotIndexes(), context.replicatedStateIndex)
                 : null;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparedRange the worker must hold no file of a table in this range that is not in {@code tables}
  * @param omittedTableIds the changed or requested tables for which the manifest had no room
  * @param hasAllChanges whether it names every table that has lost files since the request's catalog version
- * @param pins present if requested
+ * @param pins present if requested, or if writes were aborted
  * @param releasedFiles those of the request's stray files that the cluster does not need
  */
 public record StorageManifest(

@@ -1,5 +1,6 @@
 package gangway.control.worker;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import gangway.control.catalog.FileId;
@@ -39,13 +40,16 @@ final class FileCollector {
     /** For each unreferenced file of each table, the index of the first manifest that did not list it. */
     private final NavigableMap<Long, Map<FileId, Long>> unreferencedFilesByTable = new TreeMap<>();
 
+    /** For each file of an aborted write, the index of the manifest that reported the abort. */
+    private final Map<FileId, Long> abortedFiles = new LinkedHashMap<>();
+
     FileCollector(FileStore store, GrantReads grantReads) {
         this.store = store;
         this.grantReads = grantReads;
     }
 
     boolean hasUnreferencedFiles() {
-        return !unreferencedFilesByTable.isEmpty();
+        return !unreferencedFilesByTable.isEmpty() || !abortedFiles.isEmpty();
     }
 
     /**
@@ -53,7 +57,7 @@ final class FileCollector {
      * the pins, because forced recovery can make it referenced again.
      */
     Set<Long> collectFiles(StorageManifest manifest) {
-        deleteAbortedFiles(Set.copyOf(manifest.writes().abortedWriteIds()));
+        deleteAbortedFiles(manifest);
         unmarkCopiedFiles(manifest.copies());
         Set<Long> listedTableIds = findUnreferencedFiles(manifest);
         FilePins pins = manifest.pins();
@@ -94,11 +98,21 @@ final class FileCollector {
         return file.writeId() <= LostWrites.getRecoveryIndex(manifest.writes().lostWrites());
     }
 
-    private void deleteAbortedFiles(Set<Long> abortedWriteIds) {
+    /** No reader pins these files, but a log that lacks the abort may end with the commit, which forced recovery applies. */
+    private void deleteAbortedFiles(StorageManifest manifest) {
+        Set<Long> abortedWriteIds = Set.copyOf(manifest.writes().abortedWriteIds());
         if (!abortedWriteIds.isEmpty()) {
             store.listFiles(TableRange.ALL).stream()
                     .filter(file -> abortedWriteIds.contains(file.writeId()))
-                    .forEach(store::deleteFile);
+                    .forEach(file -> abortedFiles.putIfAbsent(file, manifest.stateIndex()));
+        }
+        abortedFiles.keySet().removeIf(file -> precedesRecovery(file, manifest));
+        FilePins pins = manifest.pins();
+        if (pins != null) {
+            Set<FileId> files = Maps.filterValues(abortedFiles, index -> index <= pins.replicatedStateIndex())
+                    .keySet();
+            files.forEach(store::deleteFile);
+            files.clear();
         }
     }
 
