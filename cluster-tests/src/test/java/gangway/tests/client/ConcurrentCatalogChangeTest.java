@@ -2,9 +2,13 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupTable;
 import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -215,6 +219,22 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
         assertThat(insertWithRequestId("interns")).isEqualTo("00000");
         assertThat(insertWithRequestId("kim")).isEqualTo("23505");
         client.assertRows(expandNames("SELECT count(*) FROM #s.t WHERE id = 2"), "3");
+    }
+
+    @Test
+    void restoresNoTableForADroppedOwner() throws SQLException {
+        client.execute(expandNames("CREATE TABLE #s.lost (id int); ALTER TABLE #s.lost OWNER TO #interns"));
+        String manifest = client.queryRows("SELECT gangway_export_manifest()").getFirst();
+        BackupTable table = Iterables.find(
+                BackupManifest.fromBytes(Base64.getDecoder().decode(manifest)).tables(),
+                candidate -> candidate.attributes().owner().equals(prefix + "interns"));
+        String restoreSql = "SELECT gangway_import_table('%s', %s, '%ss', 'lost')"
+                .formatted(manifest, table.definition().id(), prefix);
+        client.execute(expandNames("DROP TABLE #s.lost"), restoreSql);
+
+        client.execute(expandNames("DROP TABLE #s.lost; DROP TEAM #interns"));
+
+        client.assertError("42704", restoreSql);
     }
 
     private String insertWithRequestId(String user) throws SQLException {

@@ -58,8 +58,10 @@ public final class BackupFunctions {
 
     private ManifestImporter createImporter() {
         session.getTransaction().requireWritable("a restore");
-        String userName = session.getCatalogView().getAccess().identity().userName();
-        return new ManifestImporter(session.getTransaction(), controlPlane::allocateObjectId, userName);
+        return new ManifestImporter(
+                session.getTransaction(),
+                controlPlane::allocateObjectId,
+                session.getCatalogView().getAccess());
     }
 
     private static BackupManifest decodeManifest(FunctionArguments arguments) {

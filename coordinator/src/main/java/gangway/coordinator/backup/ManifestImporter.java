@@ -10,6 +10,7 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -28,18 +29,18 @@ import java.util.function.LongSupplier;
 final class ManifestImporter {
     private final Transaction transaction;
     private final LongSupplier idAllocator;
-    private final String restoringUserName;
+    private final AccessControl access;
 
-    ManifestImporter(Transaction transaction, LongSupplier idAllocator, String restoringUserName) {
+    ManifestImporter(Transaction transaction, LongSupplier idAllocator, AccessControl access) {
         this.transaction = transaction;
         this.idAllocator = idAllocator;
-        this.restoringUserName = restoringUserName;
+        this.access = access;
     }
 
     void importManifest(BackupManifest manifest) {
         manifest.teams().forEach(this::importTeam);
         for (User user : manifest.users()) {
-            if (!user.name().equals(restoringUserName)) {
+            if (!user.name().equals(access.identity().userName())) {
                 transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
             }
         }
@@ -55,6 +56,8 @@ final class ManifestImporter {
     /** Keeps the table's owner and comments. It omits the privileges, which may have been revoked since the backup. */
     void importSingleTable(BackupManifest manifest, long tableId, QualifiedName name) {
         BackupTable table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
+        // A later team with the name of a dropped owner would own the table.
+        access.requireTeamExists(table.attributes().owner());
         importTable(
                 table.definition(),
                 name,
