@@ -62,7 +62,7 @@ public final class RpcEndpoint implements AutoCloseable {
     }
 
     private interface Receiver {
-        void receiveMessage(NodeAddress sender, long requestId, Object message);
+        void receiveMessage(NodeAddress sender, long requestId, Object message, Consumer<Frame> replySender);
     }
 
     private record Route(MessageType type, Receiver receiver) {}
@@ -115,7 +115,7 @@ public final class RpcEndpoint implements AutoCloseable {
 
     /** Handles the one-way messages of a record type, or of every case of a sealed interface. */
     public <T> void onMessage(Class<T> type, BiConsumer<NodeAddress, T> handler) {
-        addRoutes(messageRoutes, type, (sender, _, message) -> handler.accept(sender, type.cast(message)));
+        addRoutes(messageRoutes, type, (sender, _, message, _) -> handler.accept(sender, type.cast(message)));
     }
 
     /** Handles requests. If the handler throws or its stage fails, the requester gets a {@link SqlException}. */
@@ -123,10 +123,10 @@ public final class RpcEndpoint implements AutoCloseable {
         addRoutes(
                 requestRoutes,
                 type,
-                (sender, requestId, request) -> handler.apply(sender, type.cast(request))
-                        .thenAccept(reply -> transport.sendFrame(sender, encodeFrame(KIND_REPLY, requestId, reply)))
+                (sender, requestId, request, replySender) -> handler.apply(sender, type.cast(request))
+                        .thenAccept(reply -> replySender.accept(encodeFrame(KIND_REPLY, requestId, reply)))
                         .exceptionally(failure -> {
-                            sendFailure(sender, requestId, failure);
+                            sendFailure(sender, requestId, failure, replySender);
                             return null;
                         }));
     }
@@ -227,29 +227,29 @@ public final class RpcEndpoint implements AutoCloseable {
         throw new CodecException("message type %08x is not a %s".formatted(typeId, declaredType.getName()));
     }
 
-    private void sendFailure(NodeAddress peer, long requestId, Throwable failure) {
+    private static void sendFailure(NodeAddress peer, long requestId, Throwable failure, Consumer<Frame> replySender) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (!(cause instanceof SqlException)) {
             LOG.error("A request from {} failed", peer, cause);
         }
-        transport.sendFrame(peer, encodeFrame(KIND_FAILURE, requestId, SqlError.fromThrowable(cause)));
+        replySender.accept(encodeFrame(KIND_FAILURE, requestId, SqlError.fromThrowable(cause)));
     }
 
     private final class Dispatcher implements FrameListener {
         /** An exception closes the connection, so that a dropped one-way message is reported as lost on both sides. */
         @Override
-        public void onFrame(NodeAddress sender, ByteBuffer payload) {
+        public void onFrame(NodeAddress sender, ByteBuffer payload, Consumer<Frame> replySender) {
             ByteReader reader = new ByteReader(payload.array(), payload.arrayOffset(), payload.remaining());
             int kind = reader.readByte();
             long requestId = reader.readUnsigned();
             switch (kind) {
-                case KIND_MESSAGE -> routeMessage(messageRoutes, sender, requestId, reader);
+                case KIND_MESSAGE -> routeMessage(messageRoutes, sender, requestId, reader, replySender);
                 case KIND_REQUEST -> {
                     try {
-                        routeMessage(requestRoutes, sender, requestId, reader);
+                        routeMessage(requestRoutes, sender, requestId, reader, replySender);
                     } catch (RuntimeException exception) {
-                        sendFailure(sender, requestId, exception);
+                        sendFailure(sender, requestId, exception, replySender);
                     }
                 }
                 case KIND_REPLY, KIND_FAILURE -> completeRequest(kind, requestId, reader);
@@ -257,7 +257,12 @@ public final class RpcEndpoint implements AutoCloseable {
             }
         }
 
-        private void routeMessage(Map<Integer, Route> routes, NodeAddress sender, long requestId, ByteReader reader) {
+        private void routeMessage(
+                Map<Integer, Route> routes,
+                NodeAddress sender,
+                long requestId,
+                ByteReader reader,
+                Consumer<Frame> replySender) {
             int typeId = reader.readFixedInt();
             Route route = routes.get(typeId);
             if (route == null) {
@@ -265,7 +270,7 @@ public final class RpcEndpoint implements AutoCloseable {
                         "node %s has no handler for message type %08x".formatted(getLocalAddress(), typeId));
             }
             route.receiver()
-                    .receiveMessage(sender, requestId, route.type().codec().read(reader));
+                    .receiveMessage(sender, requestId, route.type().codec().read(reader), replySender);
         }
 
         private void completeRequest(int kind, long requestId, ByteReader reader) {

@@ -8,8 +8,11 @@ import gangway.columnar.SqlState;
 import gangway.node.NodeConfig;
 import gangway.node.credentials.Credentials;
 import gangway.node.credentials.CredentialsGenerator;
+import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -79,6 +82,48 @@ final class RpcEndpointTest {
         assertThatThrownBy(sendRequest(client, server, new Unhandled())::join).hasMessageContaining("has no handler");
         server.close();
         assertThatThrownBy(sendRequest(client, server, new Failing())::join).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void repliesAfterAConnectionHasClosedOnlyForTheRequester() throws Exception {
+        RpcEndpoint client = startEndpoint(null);
+        RpcEndpoint server = startEndpoint(null);
+        CompletableFuture<NodeAddress> loss = new CompletableFuture<>();
+        client.onConnectionLost(loss::complete);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket proxy = new ServerSocket(0, 0, loopback)) {
+            NodeAddress proxyAddress = new NodeAddress(loopback.getHostAddress(), proxy.getLocalPort());
+            Echo request = new Echo(new byte[] {7});
+            // The server's side of the first connection stays open to the end.
+            try (Socket firstUpstream =
+                            new Socket(loopback, server.getLocalAddress().port());
+                    Socket secondUpstream =
+                            new Socket(loopback, server.getLocalAddress().port())) {
+                for (Socket upstream : List.of(firstUpstream, secondUpstream)) {
+                    CompletableFuture<Echo> reply =
+                            client.request(proxyAddress, request, Echo.class, Duration.ofSeconds(30));
+                    try (Socket downstream = proxy.accept()) {
+                        startForwarding(downstream, upstream);
+                        startForwarding(upstream, downstream);
+                        assertThat(reply)
+                                .succeedsWithin(Duration.ofSeconds(40))
+                                .extracting(Echo::bytes)
+                                .isEqualTo(request.bytes());
+                    }
+                    loss.join();
+                }
+            }
+        }
+    }
+
+    private static void startForwarding(Socket source, Socket target) {
+        Thread.startVirtualThread(() -> {
+            try {
+                source.getInputStream().transferTo(target.getOutputStream());
+            } catch (IOException _) {
+                // The test has closed one of the sockets.
+            }
+        });
     }
 
     @Test

@@ -170,7 +170,7 @@ final class Connection implements FrameDecoder.Sink {
     public void onPayload(ByteBuffer payload) throws IOException {
         Handshake knownHandshake = peerHandshake;
         if (knownHandshake != null) {
-            transport.deliverFrame(requireNonNull(peer), knownHandshake.clusterId(), payload);
+            transport.deliverFrame(requireNonNull(peer), knownHandshake.clusterId(), payload, this::sendFrame);
             return;
         }
         Handshake handshake = Handshake.decode(payload);

@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -201,13 +202,14 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    void deliverFrame(NodeAddress sender, long senderClusterId, ByteBuffer payload) throws ProtocolException {
+    void deliverFrame(NodeAddress sender, long senderClusterId, ByteBuffer payload, Consumer<Frame> replySender)
+            throws ProtocolException {
         long clusterId = handshake.clusterId();
         if (senderClusterId != clusterId && senderClusterId != 0 && clusterId != 0) {
             throw new ProtocolException("the peer belongs to cluster %s, but this node belongs to cluster %s"
                     .formatted(senderClusterId, clusterId));
         }
-        listener.onFrame(sender, payload);
+        listener.onFrame(sender, payload, replySender);
     }
 
     void removeConnection(NodeAddress peer, Connection connection) {

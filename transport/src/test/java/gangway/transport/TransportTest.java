@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +39,7 @@ final class TransportTest {
         }
 
         @Override
-        public void onFrame(NodeAddress sender, ByteBuffer payload) {
+        public void onFrame(NodeAddress sender, ByteBuffer payload, Consumer<Frame> replySender) {
             payloads.add(ByteBuffer.allocate(payload.remaining()).put(payload).flip());
         }
 
