@@ -43,6 +43,11 @@ public final class PreparedQuery {
         return isCacheHit;
     }
 
+    /** Returns the approximate heap of the expanded statement, which a cache entry may or may not share. */
+    public long estimateAnalysisBytes() {
+        return AnalyzedStatement.BYTES_PER_NODE * analysis.nodeCount();
+    }
+
     /** Returns the result columns, of which a write has none. */
     public List<OutputColumn> getColumns() {
         return analysis.columns();

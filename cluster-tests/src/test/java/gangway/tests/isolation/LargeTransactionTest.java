@@ -30,7 +30,7 @@ final class LargeTransactionTest {
                         "GANGWAY_MANAGER_JAVA_OPTIONS",
                         "-Xms64m -Xmx256m",
                         "GANGWAY_COORDINATOR_JAVA_OPTIONS",
-                        "-Xms64m -Xmx1g"),
+                        "-Xms64m -Xmx512m"),
                 "--managers=1",
                 "--coordinators=2",
                 "--workers=1");
@@ -64,6 +64,32 @@ final class LargeTransactionTest {
                 .returns("54000", SQLException::getSQLState);
 
         assertThat(cluster.queryRows("SELECT c1 FROM counters")).containsExactly("21");
+    }
+
+    @Test
+    void limitsATeamsColumnsToThoseWhoseStatisticsTheManagerCanHold() throws SQLException {
+        cluster.executeSql("CREATE TEAM modeler", "GRANT SELECT ON staged TO modeler");
+        try (Connection connection = cluster.openConnection(0, "modeler");
+                Statement statement = connection.createStatement()) {
+            for (int index = 0; index < 40; index++) {
+                statement.execute("CREATE TABLE model_%s (LIKE staged)".formatted(index));
+            }
+
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> statement.execute(IntStream.range(40, 50)
+                            .mapToObj("CREATE TABLE model_%s (LIKE staged)"::formatted)
+                            .collect(joining(";"))))
+                    .returns("54000", SQLException::getSQLState);
+        }
+    }
+
+    @Test
+    void chargesUncommittedWritesToTheSession() throws SQLException {
+        cluster.executeSql("CREATE TABLE history (LIKE staged) WITH (shards = 1)");
+
+        assertThatExceptionOfType(SQLException.class)
+                .isThrownBy(() -> runTransaction("INSERT INTO history SELECT * FROM staged", 230))
+                .returns("53200", SQLException::getSQLState);
     }
 
     private void runTransaction(String sql, int statementCount) throws SQLException {

@@ -25,8 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Managers with a heap of 1 GiB get commits of nearly the largest size that they allow, all at once. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ConcurrentLargeCommitTest {
-    private static final int COORDINATOR_COUNT = Integer.getInteger("gangway.test.coordinatorCount", 3);
-    private static final int COMMITS_PER_COORDINATOR = Integer.getInteger("gangway.test.commitCount", 2);
+    private static final int COORDINATOR_COUNT = Integer.getInteger("gangway.test.coordinatorCount", 8);
+    private static final int COMMITS_PER_COORDINATOR = Integer.getInteger("gangway.test.commitCount", 1);
 
     @Test
     void commitsEachWithoutExhaustingAHeap(@TempDir Path directory) throws IOException {

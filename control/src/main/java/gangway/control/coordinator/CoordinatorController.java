@@ -88,6 +88,10 @@ public final class CoordinatorController {
         return queries.getQueryCount();
     }
 
+    public long getMaxCommitBytes() {
+        return channel.getMaxCommitBytes();
+    }
+
     public List<ManagerStatus> listManagers(long nowMillis) {
         return channel.listManagers(nowMillis);
     }

@@ -94,7 +94,7 @@ final class QueryTracker {
 
     void updatePlan(long queryId, Demand demand) {
         Query query = queriesById.get(queryId);
-        if (query != null) {
+        if (query != null && query.submission == null) {
             resetPlanTimeout(query);
             channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand));
         }
@@ -102,7 +102,7 @@ final class QueryTracker {
 
     void failPlan(long queryId, SqlError error) {
         Query query = queriesById.get(queryId);
-        if (query == null || query.grantIndex != 0) {
+        if (query == null || query.grantIndex != 0 || query.submission != null) {
             return;
         }
         boolean lacksReplica = error.state() == SqlState.IO_ERROR;

@@ -89,6 +89,27 @@ public record QueryRequest(
         return copyWith(isWrite, true, deletedTableId, userId, isPrivileged);
     }
 
+    public QueryRequest withTimes(long newTransactionTimeMicros, long newStatementTimeMicros) {
+        return new QueryRequest(
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                parameterTypes,
+                parameterValues,
+                settings,
+                isWrite,
+                isDetached,
+                deletedTableId,
+                needsSession,
+                userId,
+                isPrivileged,
+                newTransactionTimeMicros,
+                newStatementTimeMicros);
+    }
+
     private QueryRequest copyWith(
             boolean isWrite, boolean isDetached, long deletedTableId, long userId, boolean isPrivileged) {
         return new QueryRequest(

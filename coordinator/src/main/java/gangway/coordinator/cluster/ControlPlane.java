@@ -179,6 +179,11 @@ public final class ControlPlane {
         return callController(controller::allocateObjectId);
     }
 
+    /** Returns the limit of a commit record's estimated size, which follows the smallest manager's heap. */
+    public long getMaxCommitBytes() {
+        return callController(controller::getMaxCommitBytes);
+    }
+
     public List<ManagerStatus> listManagers() {
         return callController(() -> controller.listManagers(NodeTimer.readClockMillis()));
     }

@@ -1,15 +1,14 @@
 package gangway.coordinator.execution;
 
-import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultTransfer;
 import gangway.coordinator.result.RetainedResults;
 import gangway.node.NodeTimer;
+import gangway.node.quota.SharedResource;
 import gangway.node.spool.SpoolSpace;
 import gangway.rpc.RpcEndpoint;
 import java.util.Map;
-import java.util.function.Function;
 
 /**
  * What the queries of one coordinator share.
@@ -25,5 +24,7 @@ record ExecutionServices(
         QueryProfiles profiles,
         SpoolSpace spoolSpace,
         NodeTimer timer,
-        Function<QueryRequest, QuerySpecification> detachedAnalyzer,
+        DetachedAnalyzer detachedAnalyzer,
+        PlanningQueue planningQueue,
+        SharedResource analysisMemory,
         Map<Long, Attempt> attempts) {}

@@ -87,6 +87,10 @@ public final class InputBuffer {
         notifyAll();
     }
 
+    synchronized long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
     synchronized boolean isReplayable() {
         return droppedPageCount == 0;
     }

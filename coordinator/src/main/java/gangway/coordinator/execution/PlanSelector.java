@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
     private static final int MAX_UNREACHABLE_REPLAN_COUNT = 4;
+    private static final long HEAP_BYTES_PER_TASK = 256;
 
     /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
     private static final long MAX_MINIMAL_CPU_NANOS = 1_000_000_000;
@@ -138,6 +139,11 @@ final class PlanSelector {
                                                 ? _ -> List.of()
                                                 : new QueryStatistics(plan, catalog, reports))
                                 : List.of());
+    }
+
+    /** Returns the approximate heap of the current plan's tasks, which grows with the cluster. */
+    long estimateTaskBytes() {
+        return plan == null ? 0 : HEAP_BYTES_PER_TASK * plan.tasks().size();
     }
 
     long getDeletedTableId() {

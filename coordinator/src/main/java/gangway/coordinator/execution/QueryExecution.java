@@ -23,6 +23,7 @@ import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.result.ResultSpool;
 import gangway.coordinator.result.RetainedResults;
+import gangway.node.quota.SharedResource;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
@@ -56,6 +57,7 @@ final class QueryExecution implements Attempt.Listener {
     /** Spreads the attempts of a write over about 20 s while it waits for a second replica. */
     private static final long REPAIR_DELAY_STEP_MILLIS = 700;
 
+    private static final long MEMORY_RETRY_DELAY_MILLIS = 200;
     private static final int MAX_ANALYSIS_COUNT = 4;
     private static final long SPACE_PRIORITY_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_WAIVER_COUNT = 2;
@@ -71,6 +73,7 @@ final class QueryExecution implements Attempt.Listener {
     private final Runnable onEnded;
     private final QueryHandle handle;
     private final RetryPolicy retries;
+    private final AnalysisReservation analysisMemory;
     private final long startNanos = System.nanoTime();
 
     private QuerySpecification specification;
@@ -109,13 +112,19 @@ final class QueryExecution implements Attempt.Listener {
         this.onEnded = onEnded;
         controlPlane = services.controlPlane();
         plans = createPlanSelector(specification, services);
-        InputBuffer input = specification.findInput();
+        analysisMemory = new AnalysisReservation(
+                services.analysisMemory(), specification.request().team());
         splits = specification.startsWithSplits()
                 ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS, SplitSequence.ASSUMED_LOST_MILLIS)
                 : null;
-        retries = new RetryPolicy(specification.request(), () -> input == null || input.isReplayable());
+        retries = new RetryPolicy(specification.request(), this::isInputReplayable);
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
+    }
+
+    private boolean isInputReplayable() {
+        InputBuffer input = specification.findInput();
+        return input == null || input.isReplayable();
     }
 
     QueryHandle getHandle() {
@@ -167,8 +176,25 @@ final class QueryExecution implements Attempt.Listener {
     private void analyzeAgain(Catalog committedCatalog) {
         specification = specification.reanalysis() != null
                 ? specification.reanalysis().apply(specification.applyTransaction(committedCatalog))
-                : services.detachedAnalyzer().apply(specification.request());
+                : services.detachedAnalyzer().analyzeRequest(specification.request(), null);
         plans = createPlanSelector(specification, services);
+    }
+
+    /** Analyzes an adopted statement, or one whose analysis was discarded, in {@code catalog} or else the latest version. */
+    private void restoreAnalysis(@Nullable Catalog catalog) {
+        specification = services.detachedAnalyzer().analyzeRequest(specification.request(), catalog);
+        plans = createPlanSelector(specification, services);
+        startTimeout();
+    }
+
+    /** Discards the analysis of a queued detached statement, unless there is memory for it. */
+    private void limitQueuedMemory() {
+        if (specification.expandedBytes() != null
+                && !analysisMemory.tryReserveForQueue(
+                        specification.estimateAnalysisBytes() + (plans == null ? 0 : plans.estimateTaskBytes()))) {
+            specification = specification.discardAnalysis();
+            plans = null;
+        }
     }
 
     /** Returns whether a table has changed under a statement that has no session to repeat it. */
@@ -198,12 +224,17 @@ final class QueryExecution implements Attempt.Listener {
     void requestTicket(Demand demand) {
         QueryRequest request =
                 specification.request().withDeletedTableId(plans == null ? 0 : plans.getDeletedTableId());
+        limitQueuedMemory();
         controlPlane.enqueueStep(controller -> controller.submitQuery(queryId, request, demand));
     }
 
     void startTimeout() {
         if (specification.timeoutMillis() > 0) {
-            enqueueEvent(() -> timeout = scheduleEvent(specification.timeoutMillis(), () -> cancelQuery(TIMED_OUT)));
+            enqueueEvent(() -> {
+                if (timeout == null) {
+                    timeout = scheduleEvent(specification.timeoutMillis(), () -> cancelQuery(TIMED_OUT));
+                }
+            });
         }
     }
 
@@ -235,20 +266,64 @@ final class QueryExecution implements Attempt.Listener {
         if (planDelayMillis > 0) {
             var _ = scheduleEvent(planDelayMillis, this::onPlanRequired);
             planDelayMillis = 0;
-        } else if (attempt == null) {
-            try {
-                Demand demand = planDemand();
-                controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
-            } catch (SqlException exception) {
+        } else {
+            enqueuePlanning(currentTicketId, this::updatePlan);
+        }
+    }
+
+    private void updatePlan() {
+        if (holdsGrant) {
+            return;
+        }
+        try {
+            if (!specification.isAnalyzed()) {
+                restoreAnalysis(null);
+            }
+            Demand demand = planDemand();
+            controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
+        } catch (SqlException exception) {
+            if (specification.request().isDetached() && SharedResource.isShortage(exception.getError())) {
+                var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, this::onPlanRequired);
+            } else {
                 controlPlane.enqueueStep(controller -> controller.failPlan(queryId, exception.getError()));
             }
         }
+        limitQueuedMemory();
     }
 
     void onGranted(Grant grant, Catalog committedCatalog) {
         holdsGrant = true;
         retries.onGranted(grant);
         attemptStartNanos = System.nanoTime();
+        if (specification.isAnalyzed()) {
+            startAttempt(grant, committedCatalog);
+        } else {
+            analyzeForGrant(grant, committedCatalog);
+        }
+    }
+
+    /** Waits for memory, and then precedes the team's queued tickets. Later commits must not affect the statement. */
+    private void analyzeForGrant(Grant grant, Catalog committedCatalog) {
+        Runnable retry = () -> analyzeForGrant(grant, committedCatalog);
+        if (!analysisMemory.tryReserveForGrant()) {
+            var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, retry);
+            return;
+        }
+        enqueuePlanning(Long.MIN_VALUE + currentTicketId, () -> {
+            try {
+                restoreAnalysis(committedCatalog);
+                enqueueEvent(() -> startAttempt(grant, committedCatalog));
+            } catch (SqlException exception) {
+                if (SharedResource.isShortage(exception.getError())) {
+                    var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, retry);
+                } else {
+                    releaseGrant(grant, List.of(), 0, new Outcome.Failed(exception.getError()));
+                }
+            }
+        });
+    }
+
+    private void startAttempt(Grant grant, Catalog committedCatalog) {
         try {
             if (!isAnalysisCurrent(committedCatalog)) {
                 analyzeAgain(committedCatalog);
@@ -292,6 +367,10 @@ final class QueryExecution implements Attempt.Listener {
         } catch (SqlException exception) {
             // A shard without a readable replica may get one before the managers' planning deadline.
             SqlError error = exception.getError();
+            if (specification.request().isDetached() && SharedResource.isShortage(error)) {
+                var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, () -> startAttempt(grant, committedCatalog));
+                return;
+            }
             releaseGrant(
                     grant,
                     List.of(),
@@ -427,7 +506,10 @@ final class QueryExecution implements Attempt.Listener {
         switch (action) {
             case RetryPolicy.StopAttempt(FailureCause cause) ->
                 requireNonNull(attempt).fail(cause);
-            case RetryPolicy.SubmitTicket() -> requestTicket(planDemand());
+            case RetryPolicy.SubmitTicket() -> {
+                holdsGrant = false;
+                requestTicket(planDemand());
+            }
             case RetryPolicy.EndTicket(SqlError error) -> {
                 controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
                 failQuery(error);
@@ -593,6 +675,7 @@ final class QueryExecution implements Attempt.Listener {
         controlPlane.enqueueStep(
                 controller -> controller.releaseGrant(queryId, grant, unconfirmedWorkers, cpuMillis, outcome));
         holdsGrant = false;
+        analysisMemory.releaseMemory();
         if (outcome instanceof Outcome.Failed(SqlError error)) {
             failQuery(error);
         }
@@ -623,6 +706,7 @@ final class QueryExecution implements Attempt.Listener {
                     error);
         }
         isEnded = true;
+        analysisMemory.releaseMemory();
         if (splits != null) {
             splits.close();
         }
@@ -637,6 +721,10 @@ final class QueryExecution implements Attempt.Listener {
 
     private void enqueueEvent(Runnable event) {
         events.execute(() -> runEvent(event));
+    }
+
+    private void enqueuePlanning(long priority, Runnable event) {
+        services.planningQueue().enqueueTask(specification.request().team(), priority, events, () -> runEvent(event));
     }
 
     private Future<?> scheduleEvent(long delayMillis, Runnable event) {

@@ -43,51 +43,29 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one coordinator under tickets, and routes messages and timer ticks to them. Thread-safe. */
 public final class QueryService implements AutoCloseable {
-    /** A query's event queue. An adopted query has events before its statement is analyzed. */
+    /** A query's event queue. */
     private static final class Mailbox {
         final Executor events = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
         volatile @Nullable QueryExecution execution;
-        volatile SharedResource.@Nullable Account memory;
-        final CompletableFuture<SqlError> revocation = new CompletableFuture<>();
-
-        void cancelOnRevocation(QueryExecution query) {
-            if (memory != null) {
-                var _ = revocation.thenAccept(query.getHandle()::cancel);
-            }
-        }
-
-        void releaseMemory() {
-            SharedResource.Account account = memory;
-            if (account != null) {
-                account.close();
-            }
-        }
     }
-
-    /** The heap of an analysis and its plan. Shorter statements share theirs through the plan cache. */
-    private static final int HEAP_BYTES_PER_SQL_CHARACTER = 40;
 
     private static final int MAX_UNCOUNTED_SQL_LENGTH = 4096;
 
-    private final SharedResource detachedMemory = new SharedResource(new SharedResource.Limits(
-            "memory for HTTP statements",
-            SqlState.OUT_OF_MEMORY,
-            Runtime.getRuntime().maxMemory() / 8,
-            Runtime.getRuntime().maxMemory() / 10,
-            "An administrator can increase the coordinator's heap."));
+    /** Counts long statements until their tickets are acknowledged. */
+    private final SharedResource submissionMemory = createStatementMemory();
+
     private final ExecutionServices services;
     private final CompletableFuture<@Nullable Void> drainStart = new CompletableFuture<>();
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private final AtomicLong submissionCount = new AtomicLong();
     private final NodeTimer timer = new NodeTimer("coordinator-timer");
-    private volatile @Nullable Function<QueryRequest, QuerySpecification> detachedAnalyzer;
+    private volatile @Nullable DetachedAnalyzer detachedAnalyzer;
 
     /** Registers the message handlers with {@code endpoint}, which the caller starts afterwards. */
     public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
@@ -109,7 +87,10 @@ public final class QueryService implements AutoCloseable {
                 profiles,
                 spoolSpace,
                 timer,
-                request -> requireNonNull(detachedAnalyzer).apply(request),
+                (request, catalog) -> TeamCarriers.callForTeam(
+                        request::team, () -> requireNonNull(detachedAnalyzer).analyzeRequest(request, catalog)),
+                new PlanningQueue(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)),
+                createStatementMemory(),
                 attempts);
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
@@ -134,9 +115,8 @@ public final class QueryService implements AutoCloseable {
      *
      * @param analyzer prepares a detached request, submitted here or adopted. It may block and throw {@link SqlException}.
      */
-    public void start(Function<QueryRequest, QuerySpecification> analyzer) {
-        detachedAnalyzer = request -> TeamCarriers.callForTeam(request::team, () -> analyzer.apply(request));
-
+    public void start(DetachedAnalyzer analyzer) {
+        detachedAnalyzer = analyzer;
         services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             services.workers().onTick();
@@ -160,10 +140,7 @@ public final class QueryService implements AutoCloseable {
 
     /** Plans on the calling thread and requests a ticket. Throws {@link SqlException} if there is no plan. */
     public QueryHandle submitQuery(QuerySpecification specification) {
-        return submitQuery(specification, new Mailbox());
-    }
-
-    private QueryHandle submitQuery(QuerySpecification specification, Mailbox mailbox) {
+        Mailbox mailbox = new Mailbox();
         long queryId = services.controlPlane().allocateQueryId();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
@@ -172,7 +149,6 @@ public final class QueryService implements AutoCloseable {
         submissionCount.incrementAndGet();
         execution.requestTicket(demand);
         execution.startTimeout();
-        mailbox.cancelOnRevocation(execution);
         return execution.getHandle();
     }
 
@@ -188,13 +164,19 @@ public final class QueryService implements AutoCloseable {
     }
 
     private CompletableFuture<Long> submitRequest(QueryRequest request, Consumer<QueryRequest> onAnalyzed) {
-        Mailbox mailbox = new Mailbox();
+        SharedResource.Account account = submissionMemory.openAccount(new ResourceOwner(request.team(), _ -> {}));
         try {
-            QuerySpecification specification = analyzeDetached(request, mailbox);
+            if (request.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
+                account.reserve((long) QuerySpecification.HEAP_BYTES_PER_SQL_CHARACTER
+                        * request.sql().length());
+            }
+            QuerySpecification specification = services.detachedAnalyzer().analyzeRequest(request, null);
             onAnalyzed.accept(specification.request());
-            return submitQuery(specification, mailbox).getTicketId();
+            CompletableFuture<Long> ticketId = submitQuery(specification).getTicketId();
+            var _ = ticketId.whenComplete((_, _) -> account.close());
+            return ticketId;
         } catch (RuntimeException | Error failure) {
-            mailbox.releaseMemory();
+            account.close();
             throw failure;
         }
     }
@@ -248,22 +230,18 @@ public final class QueryService implements AutoCloseable {
         timer.close();
     }
 
-    /** First charges a long statement to its team, since no session holds it. */
-    private QuerySpecification analyzeDetached(QueryRequest request, Mailbox mailbox) {
-        if (request.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
-            SharedResource.Account account =
-                    detachedMemory.openAccount(new ResourceOwner(request.team(), mailbox.revocation::complete));
-            mailbox.memory = account;
-            account.reserve((long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length());
-        }
-        return requireNonNull(detachedAnalyzer).apply(request);
+    private static SharedResource createStatementMemory() {
+        return new SharedResource(new SharedResource.Limits(
+                "memory for HTTP statements",
+                SqlState.OUT_OF_MEMORY,
+                Runtime.getRuntime().maxMemory() / 8,
+                Runtime.getRuntime().maxMemory() / 10,
+                "An administrator can increase the coordinator's heap."));
     }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
-        QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
-            mailbox.releaseMemory();
-            mailboxesByQueryId.remove(queryId);
-        });
+        QueryExecution execution = new QueryExecution(
+                services, queryId, specification, mailbox.events, () -> mailboxesByQueryId.remove(queryId));
         mailbox.execution = execution;
 
         return execution;
@@ -299,22 +277,12 @@ public final class QueryService implements AutoCloseable {
 
     private void adoptTicket(long queryId, long ticketId, QueryRequest request) {
         Mailbox mailbox = new Mailbox();
+        QuerySpecification specification = request.needsSession()
+                ? QuerySpecification.createPlaceholder(request)
+                : QuerySpecification.createUnanalyzed(request, /* timeoutMillis= */ 0);
         mailboxesByQueryId.put(queryId, mailbox);
-        mailbox.events.execute(() -> {
-            try {
-                QuerySpecification specification = request.needsSession()
-                        ? QuerySpecification.createPlaceholder(request)
-                        : analyzeDetached(request, mailbox);
-                QueryExecution execution = createExecution(queryId, specification, mailbox);
-                execution.onAccepted(ticketId);
-                execution.startTimeout();
-                mailbox.cancelOnRevocation(execution);
-            } catch (RuntimeException | Error exception) {
-                mailboxesByQueryId.remove(queryId);
-                services.controlPlane()
-                        .enqueueStep(controller -> controller.cancelQuery(queryId, SqlError.fromThrowable(exception)));
-            }
-        });
+        mailbox.events.execute(
+                () -> createExecution(queryId, specification, mailbox).onAccepted(ticketId));
     }
 
     private void routeToQuery(long queryId, Consumer<QueryExecution> event) {

@@ -1,5 +1,7 @@
 package gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -16,6 +18,7 @@ import gangway.planner.ExecutionTarget;
 import gangway.sql.analysis.OutputColumn;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param transaction what the statement sees at its grant. A detached write commits the changes together with its rows.
  * @param timeoutMillis the {@code statement_timeout}, or 0 for none
  * @param reanalysis specifies a connection's statement anew, after its relations have changed in the given catalog
+ * @param expandedBytes the heap of a detached statement's expanded views and folded constants, which planning may increase;
+ *     null if the statement cannot be analyzed again from {@code request}
  */
 public record QuerySpecification(
         QueryRequest request,
@@ -35,9 +40,24 @@ public record QuerySpecification(
         long timeoutMillis,
         Work work,
         Authorization authorization,
-        @Nullable Function<Catalog, QuerySpecification> reanalysis) {
+        @Nullable Function<Catalog, QuerySpecification> reanalysis,
+        @Nullable LongSupplier expandedBytes) {
+    static final int HEAP_BYTES_PER_SQL_CHARACTER = 40;
+    private static final int HEAP_BYTES_PER_STATEMENT = 8 << 10;
 
     public static final String SPLIT_READS_SETTING = "gangway.split_reads";
+
+    public QuerySpecification(
+            QueryRequest request,
+            SessionValues session,
+            List<OutputColumn> columns,
+            TransactionView transaction,
+            long timeoutMillis,
+            Work work,
+            Authorization authorization,
+            @Nullable Function<Catalog, QuerySpecification> reanalysis) {
+        this(request, session, columns, transaction, timeoutMillis, work, authorization, reanalysis, null);
+    }
 
     /** What runs once the ticket is granted. */
     public sealed interface Work {}
@@ -56,6 +76,40 @@ public record QuerySpecification(
 
     /** Work on the coordinator, which has a ticket with an empty vector only because it is detached. It may block. */
     public record LocalWork(Supplier<List<Batch>> body) implements Work {}
+
+    /** The work of a detached statement that has to be analyzed before it is planned or run. */
+    record UnanalyzedWork() implements Work {}
+
+    static QuerySpecification createUnanalyzed(QueryRequest request, long timeoutMillis) {
+        return new QuerySpecification(
+                request.toDetached(),
+                SessionValues.DEFAULT,
+                List.of(),
+                TransactionView.EMPTY,
+                timeoutMillis,
+                new UnanalyzedWork(),
+                _ -> false,
+                null);
+    }
+
+    /** Keeps the statement's times, so that {@code now()} does not depend on whether it is analyzed again. */
+    QuerySpecification discardAnalysis() {
+        return createUnanalyzed(
+                request.withTimes(session.transactionTimeMicros(), session.statementTimeMicros()), timeoutMillis);
+    }
+
+    boolean isAnalyzed() {
+        return !(work instanceof UnanalyzedWork);
+    }
+
+    /** Returns the approximate heap that {@link #discardAnalysis} frees. Client rows are held as batches and as pages. */
+    long estimateAnalysisBytes() {
+        InputBuffer input = findInput();
+        return HEAP_BYTES_PER_STATEMENT
+                + HEAP_BYTES_PER_SQL_CHARACTER * request.estimateBytes()
+                + requireNonNull(expandedBytes).getAsLong()
+                + (input == null ? 0 : 2 * input.getBufferedBytes());
+    }
 
     /**
      * Stands in for an adopted statement that needs its session. The ticket keeps its position for the return of its

@@ -9,6 +9,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.Values;
 import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -224,7 +225,7 @@ final class TicketClient {
     }
 
     private static boolean isSmallValue(@Nullable Object value) {
-        return value instanceof String text ? text.length() <= MAX_PARAMETER_LENGTH : !(value instanceof List);
+        return !(value instanceof List) && Values.estimateVariableBytes(value) <= MAX_PARAMETER_LENGTH;
     }
 
     private QueryHandle submitSpecification(QuerySpecification specification) {

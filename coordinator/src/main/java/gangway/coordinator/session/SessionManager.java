@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.User;
 import gangway.control.ticket.QueryRequest;
@@ -33,6 +34,7 @@ import gangway.sql.syntax.SchemaStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the sessions of a coordinator. Thread-safe. */
 public final class SessionManager {
@@ -70,8 +72,9 @@ public final class SessionManager {
      * Analyzes and authorizes a statement that has no connection: a query, a write or a schema change. Any
      * other statement is refused before it has a ticket, so a password never reaches one.
      */
-    public QuerySpecification analyzeDetached(QueryRequest request) {
+    public QuerySpecification analyzeDetached(QueryRequest request, @Nullable Catalog fixedCatalog) {
         SessionState session = openDetachedState(request);
+        session.getTransaction().setFixedReplica(fixedCatalog);
         try (SessionMemory.Allocation allocation = session.getMemory().openAllocation()) {
             ParsedStatement statement = ParsedStatement.parseSingleStatement(request.sql(), allocation);
             if (statement == null) {
@@ -102,6 +105,7 @@ public final class SessionManager {
                             /* isWrite= */ true,
                             List.of(),
                             new QuerySpecification.LocalWork(List::of),
+                            /* analysisBytes= */ 0,
                             _ -> false);
                 }
                 default ->
@@ -129,6 +133,7 @@ public final class SessionManager {
                     target != null,
                     prepared.getColumns(),
                     invocation.createDetachedWork(settings),
+                    prepared.estimateAnalysisBytes(),
                     catalog -> checkQuery(
                             invocation.query(),
                             statement.syntax() != null,
@@ -180,6 +185,7 @@ public final class SessionManager {
             boolean isWrite,
             List<OutputColumn> columns,
             QuerySpecification.Work work,
+            long analysisBytes,
             Authorization authorization) {
         CatalogView view = session.getCatalogView();
         if (view.hasSchema(view.getTemporarySchema())) {
@@ -196,6 +202,7 @@ public final class SessionManager {
                 settings.getStatementTimeoutMillis(),
                 work,
                 authorization,
-                null);
+                null,
+                () -> analysisBytes + session.getMemory().getTotalStatementBytes());
     }
 }

@@ -32,19 +32,11 @@ public final class DefinitionLimits {
     /** Text is also held by log entries and snapshots. */
     private static final int BYTES_PER_CHARACTER = 4;
 
-    private final long limitBytes;
+    private final long limitBytes = new ByteSizeConverter().convert(System.getProperty(LIMIT_PROPERTY, "128MB"));
 
     /** Upper bounds that save most commits a pass over the catalog. */
     private final Cache<String, AtomicLong> bytesByTeam =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
-
-    public DefinitionLimits() {
-        this(new ByteSizeConverter().convert(System.getProperty(LIMIT_PROPERTY, "128MB")));
-    }
-
-    DefinitionLimits(long limitBytes) {
-        this.limitBytes = limitBytes;
-    }
 
     /** Returns at least the bytes that {@code change} adds to the definitions. */
     static long estimateAddedBytes(CatalogChange change) {
@@ -63,13 +55,16 @@ public final class DefinitionLimits {
     }
 
     /** Throws SQLSTATE 54000 unless {@code team} may commit definitions of {@code addedBytes} to {@code catalog}. */
-    void checkCommit(Catalog catalog, String team, long addedBytes) {
+    void checkCommit(Catalog catalog, String team, long addedBytes, long maxCommitBytes) {
         // The managers admit no query while they apply a commit.
         checkLimit("one transaction", addedBytes, limitBytes / 4);
+        // With its statistics, a column takes six times COLUMN_BYTES, so the default limit follows the managers' heap.
+        long maxTeamBytes =
+                System.getProperty(LIMIT_PROPERTY) == null ? Math.min(limitBytes, maxCommitBytes * 2 / 3) : limitBytes;
         AtomicLong bound = bytesByTeam.getIfPresent(team);
-        if (bound == null || bound.addAndGet(addedBytes) > limitBytes) {
+        if (bound == null || bound.addAndGet(addedBytes) > maxTeamBytes) {
             long byteCount = sumTeamBytes(catalog, team) + addedBytes;
-            checkLimit("team \"%s\"".formatted(team), byteCount, limitBytes);
+            checkLimit("team \"%s\"".formatted(team), byteCount, maxTeamBytes);
             bytesByTeam.put(team, new AtomicLong(byteCount));
         }
     }

@@ -14,6 +14,7 @@ import gangway.planner.TeamPermits;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -61,6 +62,7 @@ public final class SessionMemory implements AutoCloseable {
     private final Consumer<SqlError> terminator;
     private final Table<SharedResource, String, SharedResource.Account> accounts = HashBasedTable.create();
     private final Queue<Allocation> statementAllocations = new ConcurrentLinkedQueue<>();
+    private final LongAdder totalStatementBytes = new LongAdder();
 
     public SessionMemory(
             Resources resources,
@@ -86,6 +88,12 @@ public final class SessionMemory implements AutoCloseable {
     /** Counts values that planning computes, until {@link #releaseStatement}. */
     public void reserveForStatement(long byteCount) {
         statementAllocations.add(openAllocation().resize(byteCount));
+        totalStatementBytes.add(byteCount);
+    }
+
+    /** Returns all that {@link #reserveForStatement} has counted in this session, including what was released. */
+    public long getTotalStatementBytes() {
+        return totalStatementBytes.sum();
     }
 
     /** Returns what {@link #reserveForStatement} has counted for the current statement, which its plan may retain. */

@@ -191,7 +191,8 @@ public final class SessionState {
                     .checkCommit(
                             services.getControlPlane().getCatalog(),
                             latestIdentity.team(),
-                            transaction.getDefinitionBytes());
+                            transaction.getDefinitionBytes(),
+                            services.getControlPlane().getMaxCommitBytes());
         }
     }
 

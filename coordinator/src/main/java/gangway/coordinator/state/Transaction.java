@@ -11,6 +11,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogOverlay;
+import gangway.control.catalog.EncodedSizes;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.catalog.Team;
@@ -64,6 +65,7 @@ public final class Transaction {
             int guardCount,
             int writeCount,
             long definitionBytes,
+            long writeBytes,
             Settings settings,
             long savepointBytes) {}
 
@@ -92,6 +94,7 @@ public final class Transaction {
     private @Nullable Catalog overlayBase;
     private long lastSavepointId;
     private long definitionBytes;
+    private long writeBytes;
     private long readCount;
     private int statementCount;
     private boolean isInScript;
@@ -141,7 +144,12 @@ public final class Transaction {
     /** Counts the changes, the savepoints and {@code addedBytes}, or throws SQLSTATE 53200. */
     private void reserveMemory(long addedBytes) {
         allocation.resize(Math.max(
-                0, definitionBytes + savepoints.getLast().savepointBytes() + addedBytes - MAX_UNCOUNTED_BYTES));
+                0,
+                definitionBytes
+                        + writeBytes
+                        + savepoints.getLast().savepointBytes()
+                        + addedBytes
+                        - MAX_UNCOUNTED_BYTES));
     }
 
     void recordStatementStart(long timeMicros) {
@@ -202,7 +210,7 @@ public final class Transaction {
     }
 
     /** Makes {@link #getCatalog} use {@code replica} instead of the latest version, unless it is null. */
-    void setFixedReplica(@Nullable Catalog replica) {
+    public void setFixedReplica(@Nullable Catalog replica) {
         fixedReplica = replica;
     }
 
@@ -299,6 +307,8 @@ public final class Transaction {
         changes.addAll(result.changes());
         controlPlane.getOpenWriteTicketIds().add(ticketId);
         overlay = null;
+        writeBytes += EncodedSizes.estimateChanges(result.changes());
+        reserveMemory(0);
         if (snapshot != null) {
             // As in PostgreSQL, a write fails at once if its rows have changed since the snapshot.
             var _ = controlPlane.getCatalog().applyChanges(getChanges());
@@ -364,6 +374,7 @@ public final class Transaction {
                 guards.getGuardCount(),
                 writes.size(),
                 definitionBytes,
+                writeBytes,
                 settings,
                 savepointBytes));
     }
@@ -407,7 +418,7 @@ public final class Transaction {
     /** Discards the changes, but keeps the savepoints and settings, because the transaction has proved to be a repeat. */
     public void discardChanges() {
         savepoints.replaceAll(savepoint -> new Savepoint(
-                savepoint.name(), savepoint.id(), 0, 0, 0, 0, savepoint.settings(), savepoint.savepointBytes()));
+                savepoint.name(), savepoint.id(), 0, 0, 0, 0, 0, savepoint.settings(), savepoint.savepointBytes()));
         Settings currentSettings = settings;
         restoreLastSavepoint(REPEATED);
         settings = currentSettings;
@@ -469,6 +480,7 @@ public final class Transaction {
         guards.truncateGuards(savepoint.guardCount());
         settings = savepoint.settings().withCustomNamesOf(settings);
         definitionBytes = savepoint.definitionBytes();
+        writeBytes = savepoint.writeBytes();
         overlay = null;
     }
 
@@ -480,6 +492,7 @@ public final class Transaction {
         savepoints.clear();
         settings = settings.withoutLocalValues().withCustomNamesOf(settings);
         definitionBytes = 0;
+        writeBytes = 0;
         allocation.close();
         addSavepoint("", 0);
         overlay = null;

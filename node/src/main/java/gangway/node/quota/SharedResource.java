@@ -56,6 +56,11 @@ public final class SharedResource {
         this.limits = limits;
     }
 
+    /** Returns whether {@code error} is one of {@link Account#createShortageError}, so that the request may succeed later. */
+    public static boolean isShortage(SqlError error) {
+        return error.message().startsWith("the node's ") && error.message().contains(" are exhausted, and team ");
+    }
+
     public Account openAccount(ResourceOwner owner) {
         return new Account(owner);
     }

@@ -1,0 +1,169 @@
+package gangway.tests.execution;
+
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Queues more HTTP statements than coordinators of 256 MiB can keep analyzed. Each test has its own team. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class QueuedTicketTest {
+    /** An analysis of a statement with this comment counts as 400 KB, of the 32 MiB for all. */
+    private static final String PADDING = " /* " + "x".repeat(10_000) + " */";
+
+    private TestCluster cluster;
+
+    @BeforeAll
+    void startCluster() throws IOException {
+        cluster = TestCluster.startWithEnvironment(
+                Map.of("GANGWAY_COORDINATOR_JAVA_OPTIONS", "-Xms64m -Xmx256m"),
+                "--managers=3",
+                "--coordinators=2",
+                "--workers=3");
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void longStatementsSucceedInOrderAfterEveryFault() throws Exception {
+        createPausedTeam("faults");
+        for (int index = 0; index < 120; index++) {
+            submitStatement(
+                    index % 2, "faults", "SELECT sum(id) AS s%s FROM faults_orders%s".formatted(index, PADDING));
+        }
+
+        restartCoordinator("coordinator-0");
+        cluster.killNode("coordinator-1");
+        cluster.startNode("coordinator-1");
+        cluster.stopCluster();
+        cluster.startCluster();
+        String leader = cluster.findLeader();
+        cluster.killNode(leader);
+        cluster.killNode("worker-2");
+        cluster.executeSql("ALTER TEAM faults SET (thread_limit = 2)");
+
+        resumeTeam("faults", "succeeded|120");
+        assertThat(cluster.queryRows(
+                        "SELECT admission_index FROM gangway.tickets WHERE team = 'faults' ORDER BY sequence"))
+                .map(Long::valueOf)
+                .isSorted();
+        cluster.startNode(leader);
+        cluster.startNode("worker-2");
+    }
+
+    @Test
+    void failedAdoptionsLeaveMemoryForNewStatements() throws Exception {
+        createPausedTeam("dropper");
+        for (int round = 0; round < 2; round++) {
+            cluster.executeSql("CREATE TABLE staged (id integer)", "GRANT SELECT ON staged TO dropper");
+            for (int index = 0; index < 70; index++) {
+                submitStatement(round, "dropper", "SELECT count(*) FROM staged" + PADDING);
+            }
+            cluster.executeSql("DROP TABLE staged");
+            restartCoordinator("coordinator-" + round);
+            waitForStates("dropper", "failed|" + 70 * (round + 1));
+            submitStatement(1 - round, "admin", "SELECT 1" + PADDING.repeat(50));
+        }
+    }
+
+    @Test
+    void queriesOfALargeViewDoNotFillTheHeap() throws Exception {
+        createPausedTeam("ledger");
+        String columns = IntStream.range(0, 40)
+                .mapToObj(index ->
+                        "CASE WHEN id < 5 THEN coalesce(id + %s, 0) * 1.1 ELSE -id END AS m%s".formatted(index, index))
+                .collect(joining(", "));
+        cluster.executeSql(
+                "CREATE VIEW ledger AS "
+                        + IntStream.range(0, 60)
+                                .mapToObj(
+                                        index -> "SELECT %s FROM ledger_orders WHERE id = %s".formatted(columns, index))
+                                .collect(joining(" UNION ALL ")),
+                "GRANT SELECT ON ledger TO ledger");
+        for (int index = 0; index < 200; index++) {
+            submitStatement(0, "ledger", "SELECT sum(m1) AS s%s FROM ledger".formatted(index));
+        }
+
+        assertThat(countUnfinishedTickets("ledger")).isEqualTo(200);
+        cluster.executeSql("CANCEL TICKETS WHERE team = 'ledger'");
+    }
+
+    @Test
+    void statementThatIsAnalyzedAgainKeepsItsTimeAndPrecedesALaterDrop() throws Exception {
+        createPausedTeam("late");
+        cluster.executeSql("CREATE TABLE times (t timestamptz)", "GRANT INSERT ON times TO late");
+        submitStatement(0, "late", "INSERT INTO times SELECT now() FROM late_orders LIMIT 1" + PADDING.repeat(50));
+        submitStatement(0, "late", "DROP TABLE late_orders");
+        String submittedAt = cluster.queryRows("SELECT now()").getFirst();
+
+        resumeTeam("late", "succeeded|2");
+
+        assertThat(cluster.queryRows("SELECT t < '%s' FROM times".formatted(submittedAt)))
+                .containsExactly("t");
+    }
+
+    private void createPausedTeam(String team) throws SQLException {
+        cluster.executeSql(
+                "CREATE TEAM " + team,
+                "CREATE TABLE %s_orders AS SELECT id FROM generate_series(1, 100) id DISTRIBUTED BY (id)"
+                        .formatted(team),
+                "ALTER TABLE %s_orders OWNER TO %s".formatted(team, team),
+                "ALTER TEAM %s PAUSE".formatted(team));
+    }
+
+    private void submitStatement(int coordinatorIndex, String team, String sql) throws Exception {
+        HttpResponse<String> response = cluster.sendHttp(
+                coordinatorIndex,
+                team,
+                "POST",
+                "/v1/queries",
+                JsonMapper.shared().writeValueAsString(Map.of("sql", sql)));
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+    }
+
+    private void restartCoordinator(String name) {
+        GangwayCommand.sendSignal(cluster.getNode(name).pid(), "TERM");
+        waitUntilAsserted(() -> assertThat(cluster.getNode(name).findProcess()).isEmpty());
+        cluster.startNode(name);
+    }
+
+    private void resumeTeam(String team, String expectedStateCount) throws SQLException {
+        cluster.executeSql("ALTER TEAM %s RESUME".formatted(team));
+        waitForStates(team, expectedStateCount);
+    }
+
+    /** Each wait is for one more finished ticket, so that its timeout does not bound the whole queue. */
+    private void waitForStates(String team, String expectedStateCount) throws SQLException {
+        for (long count = countUnfinishedTickets(team); count > 0; count = countUnfinishedTickets(team)) {
+            long previousCount = count;
+            waitUntilAsserted(() -> assertThat(countUnfinishedTickets(team)).isLessThan(previousCount));
+        }
+        assertThat(cluster.queryRows(
+                        "SELECT state, count(*) FROM gangway.tickets WHERE team = '%s' GROUP BY 1".formatted(team)))
+                .containsExactly(expectedStateCount);
+    }
+
+    private long countUnfinishedTickets(String team) throws SQLException {
+        return Long.parseLong(cluster.queryRows(
+                        "SELECT count(*) FROM gangway.tickets WHERE team = '%s' AND state IN ('queued', 'running')"
+                                .formatted(team))
+                .getFirst());
+    }
+}

@@ -1,0 +1,50 @@
+package gangway.coordinator.execution;
+
+import gangway.node.quota.ResourceOwner;
+import gangway.node.quota.SharedResource;
+
+/**
+ * The memory of a detached statement's analysis and plan. It is never revoked: a queued statement without it discards its
+ * analysis, and waits for the memory at its grant. Not thread-safe.
+ */
+final class AnalysisReservation {
+    /** A statement up to this size never waits, because its team's thread limit bounds the number that run. */
+    private static final long MAX_UNCOUNTED_RUNNING_BYTES = 256 << 10;
+
+    private final SharedResource.Account account;
+    private final long capacityBytes;
+
+    /** The size of the latest analysis, even if that was discarded. */
+    private long analysisBytes;
+
+    private long reservedBytes;
+
+    AnalysisReservation(SharedResource memory, String team) {
+        account = memory.openAccount(new ResourceOwner(team, _ -> {}));
+        capacityBytes = memory.getLimits().capacityBytes();
+    }
+
+    /** Returns whether a queued statement may keep an analysis of {@code byteCount}. Such analyses get half of the memory. */
+    boolean tryReserveForQueue(long byteCount) {
+        analysisBytes = byteCount;
+        return tryReplaceReservation(byteCount, capacityBytes / 2);
+    }
+
+    /** Returns whether a granted statement may repeat its analysis. It asks for no more than queued ones leave free. */
+    boolean tryReserveForGrant() {
+        return analysisBytes <= MAX_UNCOUNTED_RUNNING_BYTES
+                || tryReplaceReservation(Math.min(analysisBytes, capacityBytes / 3), capacityBytes);
+    }
+
+    void releaseMemory() {
+        account.release(reservedBytes);
+        reservedBytes = 0;
+    }
+
+    private boolean tryReplaceReservation(long byteCount, long maxTotalBytes) {
+        releaseMemory();
+        boolean isReserved = account.tryReserve(byteCount, maxTotalBytes);
+        reservedBytes = isReserved ? byteCount : 0;
+        return isReserved;
+    }
+}
