@@ -1,6 +1,9 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionKind;
 import gangway.sql.syntax.GroupingElement;
 import gangway.sql.syntax.QueryBody;
@@ -42,8 +45,24 @@ final class GroupKeyResolver {
 
     List<Set<Expression>> resolveSets(QueryBody.Select select) {
         boolean hasOneSet = select.groupBy().stream().allMatch(GroupingElement.Keys.class::isInstance);
-        return new GroupingSets(item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item))
+        List<Set<Expression>> sets = new GroupingSets(item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item))
                 .expandClause(select.groupBy(), select.isGroupByDistinct());
+        if (!hasOneSet) {
+            separateConstants(ImmutableSet.copyOf(Iterables.concat(sets)));
+        }
+        return sets;
+    }
+
+    /** Keeps the result columns that equal a constant of {@code keys}, but do not name it, from becoming NULL with it. */
+    private void separateConstants(Set<Expression> keys) {
+        for (int index = 0; index < fieldValues.size(); index++) {
+            Expression value = Literals.resolveUnknown(fieldValues.get(index));
+            if (keys.contains(value)
+                    && Expressions.getColumnIndexes(value).isEmpty()
+                    && fieldIndexesByKey.getOrDefault(value, -1) != index) {
+                fieldValues.set(index, context.shareValue(value));
+            }
+        }
     }
 
     /** Returns the result columns in terms of the resolved keys. */

@@ -5,6 +5,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import java.util.BitSet;
 import java.util.Map;
 
@@ -14,11 +15,15 @@ import java.util.Map;
  * @param inputIds the columns that the aggregation hides
  */
 record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+    /** Returns the key column that equals {@code item}, a result column or sort key, or else {@code item} itself. */
+    Expression resolveItem(Expression item) {
+        ColumnReference key = keys.get(Literals.resolveUnknown(item));
+        return key != null ? key : item;
+    }
+
+    /** Unlike an item, an argument or condition keeps its value if it equals a constant key. */
     Expression rewriteExpression(Expression expression) {
-        // A key without columns matches only as a whole, so that a constant argument stays constant.
-        ColumnReference key =
-                keys.get(Literals.isUnknown(expression) ? Literals.resolveUnknown(expression) : expression);
-        return key != null ? key : rewriteOuterReferences(expression);
+        return rewriteOuterReferences(FunctionRegistry.isVolatile(expression) ? resolveItem(expression) : expression);
     }
 
     Expression rewriteOuterReferences(Expression expression) {

@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -67,9 +68,14 @@ final class NodeBuilder {
         return rewritten;
     }
 
+    /** Like {@link #prepareExpressions}, for result columns and sort keys, which can stand for a constant group key. */
+    List<Expression> prepareItems(List<Expression> items) {
+        return prepareExpressions(groupedColumns == null ? items : Lists.transform(items, groupedColumns::resolveItem));
+    }
+
     /** Computes each distinct expression once, and returns the function from an expression to its column. */
     UnaryOperator<Expression> computeColumns(List<Expression> expressions) {
-        List<Expression> prepared = prepareExpressions(expressions);
+        List<Expression> prepared = prepareItems(expressions);
         BitSet availableIds = QueryNodes.getOutputIds(node);
         Map<Expression, ColumnReference> definitions = new LinkedHashMap<>();
         Map<Expression, Expression> columns = new HashMap<>();

@@ -44,8 +44,9 @@ record WindowBuilder(NodeBuilder builder, List<OrderKey> inputOrder) {
     }
 
     private void addWindow(WindowOrder order, List<Definition<WindowComputation>> calls) {
-        List<Expression> partitionBy = builder.prepareExpressions(order.partitionBy());
-        List<OrderKey> orderBy = OrderKey.mapExpressions(order.orderBy(), builder::prepareExpression);
+        List<Expression> partitionBy = builder.prepareItems(order.partitionBy());
+        List<OrderKey> orderBy = OrderKey.mapExpressions(
+                order.orderBy(), key -> builder.prepareItems(List.of(key)).getFirst());
         List<Definition<WindowComputation>> functions = Definition.mapValues(
                 calls,
                 call -> new WindowComputation(
