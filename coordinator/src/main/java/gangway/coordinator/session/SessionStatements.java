@@ -16,6 +16,7 @@ import gangway.coordinator.state.Settings;
 import gangway.coordinator.state.Transaction;
 import gangway.expression.EvaluationContext;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.analysis.TypeNames;
@@ -110,6 +111,7 @@ final class SessionStatements {
                         prepare.target().text(), prepare.target().offset(), null);
                 List<DataType> types = prepare.parameterTypes().stream()
                         .map(TypeNames::resolveType)
+                        .map(TypeCoercion::removeModifiers)
                         .toList();
                 preparedStatements.addStatement(
                         prepare.name(), session.getMemory(), _ -> dispatcher.prepareStatement(target, types));

@@ -57,7 +57,13 @@ final class ValueEvaluator implements WindowEvaluator {
         FlagLoops.replaceFlagged(positions, isMissing, count, cursor.position, positions);
         Vector values = gatherArgument(0, positions);
         if (gatherers.length > 2) {
-            return replaceMissing(values, gatherCurrentArgument(2), count);
+            // A NULL offset gives NULL, and not the default.
+            boolean[] nullOffsets = gatherCurrentArgument(1).nulls();
+            values = replaceMissing(values, gatherCurrentArgument(2), count);
+            if (nullOffsets == null) {
+                return values;
+            }
+            System.arraycopy(nullOffsets, 0, isMissing, 0, count);
         }
         boolean[] nulls = values.nulls();
         for (int index = 0; nulls != null && index < count; index++) {

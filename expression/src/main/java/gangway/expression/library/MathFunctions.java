@@ -107,6 +107,8 @@ final class MathFunctions {
         defineOnDouble(library, "ln", NumericPowers::checkLogarithmArgument, Math::log);
         defineOnDouble(library, "log", NumericPowers::checkLogarithmArgument, Math::log10);
         defineOnDouble(library, "cbrt", Math::cbrt);
+        // Unlike a cast to text, this ignores extra_float_digits and the sign of zero.
+        library.define("float_equality_key(float8) text", row -> Double.toHexString(row.getDouble(0) + 0.0));
         defineOnDouble(
                 library,
                 "exp",

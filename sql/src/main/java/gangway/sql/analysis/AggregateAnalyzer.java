@@ -79,9 +79,9 @@ final class AggregateAnalyzer {
     private static Expression formatCanonically(Expression value) {
         Expression canonical = switch (value.type().kind()) {
             case NUMERIC -> FunctionRegistry.resolveFunction("trim_scale", List.of(value));
-            case REAL, DOUBLE ->
-                FunctionRegistry.resolveOperator("+", value, Literals.createInteger(0)); // -0 + 0 is 0.
-            case INTERVAL, ARRAY, JSON ->
+            case REAL, DOUBLE -> FunctionRegistry.resolveFunction("float_equality_key", List.of(value));
+            case INTERVAL -> FunctionRegistry.resolveFunction("justify_interval", List.of(value));
+            case ARRAY, JSON ->
                 throw SqlException.createUnsupported("count of a row with a field of type " + value.type());
             default -> SortKeyComparisons.convertValue(value);
         };

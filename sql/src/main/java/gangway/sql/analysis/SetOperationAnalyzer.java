@@ -1,5 +1,6 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -57,8 +58,7 @@ final class SetOperationAnalyzer {
 
     AnalyzedQuery combineInputs(SetOperation operation, List<AnalyzedQuery> inputs) {
         List<List<Expression>> rows = coerceToCommonTypes(
-                operation.operator().name(),
-                inputs.stream().map(input -> Field.getValues(input.fields())).toList());
+                operation.operator().name(), coercePrefixes(operation.operator().name(), inputs));
         List<ColumnReference> columns = rows.getFirst().stream()
                 .map(value -> context.allocator.createColumn(value.type()))
                 .toList();
@@ -70,6 +70,33 @@ final class SetOperationAnalyzer {
         }
         AnalyzedQuery result = new AnalyzedQuery(union, fields, List.of());
         return operation.isAll() ? result : result.groupByFields(context.allocator, List.of());
+    }
+
+    /** Returns the values of {@code inputs}. A chain associates to the left, so each passes through the types of the prefixes. */
+    private static List<List<Expression>> coercePrefixes(String construct, List<AnalyzedQuery> inputs) {
+        List<List<Expression>> rows = inputs.stream()
+                .<List<Expression>>map(input -> new ArrayList<>(Field.getValues(input.fields())))
+                .toList();
+        for (int column = 0; column < rows.getFirst().size(); column++) {
+            int columnIndex = column;
+            List<Expression> values = Lists.transform(rows, row -> row.get(columnIndex));
+            DataType prefixType = DataType.UNKNOWN;
+            for (int index = 0; index < values.size(); index++) {
+                if (Literals.isUnknown(values.get(index))) {
+                    continue;
+                }
+                DataType type = TypeCoercion.removeModifiers(TypeCoercion.getCommonType(
+                        construct, List.of(prefixType, values.get(index).type())));
+                if (index > 1 && !prefixType.equals(DataType.UNKNOWN) && !type.equals(prefixType)) {
+                    DataType target = TypeCoercion.getCommonTypeOf(construct, values.subList(0, index));
+                    for (List<Expression> row : rows.subList(0, index)) {
+                        row.set(column, TypeCoercion.coerce(row.get(column), target, CoercionContext.IMPLICIT));
+                    }
+                }
+                prefixType = type;
+            }
+        }
+        return rows;
     }
 
     static List<List<Expression>> coerceToCommonTypes(String construct, List<List<Expression>> rows) {
