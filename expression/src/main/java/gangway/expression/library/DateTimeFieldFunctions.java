@@ -55,14 +55,9 @@ final class DateTimeFieldFunctions {
                             .orElse(call))
                     .setKernel((call, context, boxed) ->
                             createExtractionKernel(call, context, kind, boxed).orElse(boxed));
-            // Unlike extract, date_part treats a date as a timestamp at midnight.
             library.define(
                             ArithmeticFunctions.declareFor(kind, "date_part(text,T) float8"),
-                            row -> kind == TypeKind.DATE
-                                    ? FieldExtraction.extractFromTimestamp(
-                                                    getField(row), DateTimes.createTimestamp(row.getLong(1), 0), null)
-                                            .doubleValue()
-                                    : extractField(row, kind).doubleValue())
+                            row -> computeDatePart(row, kind))
                     .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
                     .setVolatility(getVolatility(kind))
                     .setKernel((call, context, boxed) ->
@@ -112,6 +107,37 @@ final class DateTimeFieldFunctions {
             case TIMESTAMP -> FieldExtraction.extractFromTimestamp(field, row.getLong(1), null);
             case TIMESTAMPTZ -> FieldExtraction.extractFromTimestamp(field, row.getLong(1), row.getZone());
             default -> FieldExtraction.extractFromInterval(field, row.getInterval(1));
+        };
+    }
+
+    private static double computeDatePart(Row row, TypeKind kind) {
+        DateTimeField field = getField(row);
+        if (kind == TypeKind.DATE) {
+            // Unlike extract, date_part treats a date as a timestamp at midnight.
+            return FieldExtraction.extractFromTimestamp(field, DateTimes.createTimestamp(row.getLong(1), 0), null)
+                    .doubleValue();
+        }
+        if (!isFloatingPointSum(field, kind)) {
+            return extractField(row, kind).doubleValue();
+        }
+        return switch (field) {
+            case EPOCH -> FieldExtraction.computeEpoch(row.getInterval(1));
+            case JULIAN ->
+                FieldExtraction.computeJulianDate(row.getLong(1)
+                        + TimeZones.getOffsetSeconds(row.getLong(1), getZone(row, kind)) * DateTimes.MICROS_PER_SECOND);
+            default ->
+                FieldExtraction.computeSeconds(
+                        extractField(row, kind).unscaledValue().longValueExact(), field.getTimeUnitMicros());
+        };
+    }
+
+    /** Returns whether PostgreSQL's {@code date_part} adds rounded terms, so that it can differ from the exact value. */
+    private static boolean isFloatingPointSum(DateTimeField field, TypeKind kind) {
+        return switch (field) {
+            case SECOND, MILLISECOND -> true;
+            case EPOCH -> kind == TypeKind.INTERVAL;
+            case JULIAN -> kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+            default -> false;
         };
     }
 
@@ -168,6 +194,7 @@ final class DateTimeFieldFunctions {
     private static Optional<Kernel> createDatePartKernel(Call call, EvaluationContext context, TypeKind kind) {
         return findField(call)
                 .filter(field -> kind != TypeKind.DATE || field.isCalendarField())
+                .filter(field -> !isFloatingPointSum(field, kind))
                 .flatMap(field -> {
                     Call exact = ArithmeticFunctions.withResultScale(call, FieldExtraction.getResultScale(field, kind));
                     Kernel boxed =

@@ -16,6 +16,7 @@ import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -104,7 +105,33 @@ final class FloatCodec extends TextCodec {
         if (text.indexOf('E') < 0 && !(isReal && Double.isFinite(number) && Math.abs(number) >= 1e6)) {
             return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
         }
-        return formatDecimal(new BigDecimal(text), isReal ? 6 : 15);
+        return formatDecimal(findShortestDecimal(number, new BigDecimal(text)), isReal ? 6 : 15);
+    }
+
+    /**
+     * Returns the shortest decimal strictly between the midpoints to the neighbors of {@code number}, as PostgreSQL does.
+     * {@code jdkDecimal} may be a midpoint if the number is large, and has a needless second digit if it is subnormal.
+     */
+    private BigDecimal findShortestDecimal(double number, BigDecimal jdkDecimal) {
+        double magnitude = Math.abs(number);
+        boolean isSubnormal = magnitude < (isReal ? Float.MIN_NORMAL : Double.MIN_NORMAL);
+        if (!isSubnormal && magnitude < (isReal ? 0x1p24 : 0x1p53)) {
+            return jdkDecimal;
+        }
+        BigDecimal exact = new BigDecimal(magnitude);
+        double lowerGap = magnitude - (isReal ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude));
+        double upperGap = isReal ? Math.ulp((float) magnitude) : Math.ulp(magnitude);
+        BigDecimal lowerBound = exact.subtract(new BigDecimal(lowerGap).divide(BigDecimal.TWO));
+        BigDecimal upperBound = exact.add(new BigDecimal(upperGap).divide(BigDecimal.TWO));
+        for (int precision = isSubnormal ? 1 : jdkDecimal.stripTrailingZeros().precision(); ; precision++) {
+            // At a power of two, the nearest candidate can be outside the narrower, lower half of the range.
+            for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+                BigDecimal candidate = exact.round(new MathContext(precision, mode));
+                if (candidate.compareTo(lowerBound) > 0 && candidate.compareTo(upperBound) < 0) {
+                    return number < 0 ? candidate.negate() : candidate;
+                }
+            }
+        }
     }
 
     private static String formatDecimal(BigDecimal value, int exponentLimit) {

@@ -109,6 +109,25 @@ public final class FieldExtraction {
                 .add(BigDecimal.valueOf(interval.micros(), 6));
     }
 
+    /** Returns {@code micros} in units of {@code unitMicros}. This and the next two round as {@code date_part} does. */
+    public static double computeSeconds(long micros, long unitMicros) {
+        long fraction = micros % MICROS_PER_SECOND;
+        return (double) (micros - fraction) / unitMicros + (double) fraction / unitMicros;
+    }
+
+    public static double computeJulianDate(long localTimestamp) {
+        return extractFromDate(DateTimeField.JULIAN, DateTimes.getDate(localTimestamp))
+                + computeSeconds(DateTimes.getTimeOfDay(localTimestamp), MICROS_PER_SECOND) / SECONDS_PER_DAY;
+    }
+
+    public static double computeEpoch(Interval interval) {
+        long years = interval.months() / 12;
+        return (double) interval.micros() / MICROS_PER_SECOND
+                + years * SECONDS_PER_JULIAN_YEAR
+                + interval.months() % 12 * SECONDS_PER_DAY * Interval.DAYS_PER_MONTH
+                + interval.days() * SECONDS_PER_DAY;
+    }
+
     /** Converts an astronomical count of years or centuries to one in which 1 BC is -1. */
     public static int skipZero(int count) {
         return count > 0 ? count : count - 1;
