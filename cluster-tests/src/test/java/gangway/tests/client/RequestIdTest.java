@@ -8,6 +8,7 @@ import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -214,6 +215,28 @@ class RequestIdTest extends ClientTestBase {
         client.execute(setId);
         assertThat(runQueryAndWrite(write)).isEqualTo(3);
         client.assertRows("TABLE report");
+    }
+
+    @Test
+    void repeatInfersTheParameterTypesOfItsOriginal() throws SQLException {
+        client.execute("CREATE TABLE staged (day date, days date[], n int)");
+
+        loadAndRename("2024-01-01");
+        loadAndRename("2024-01-01");
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> loadAndRename("2024-01-02"));
+
+        otherClient.assertRows("TABLE loaded", "2024-01-01|{2024-02-01}|1");
+    }
+
+    private void loadAndRename(String day) throws SQLException {
+        client.execute(setId, "BEGIN");
+        try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO staged VALUES (?, ?, ?)")) {
+            insert.setObject(1, day, Types.OTHER);
+            insert.setObject(2, "{2024-02-01}", Types.OTHER);
+            insert.setInt(3, 1);
+            assertThat(insert.executeUpdate()).isEqualTo(1);
+        }
+        client.execute("ALTER TABLE staged RENAME TO loaded", "COMMIT");
     }
 
     /** Runs both in one transaction without a block, and returns the sum that the query read. */

@@ -250,7 +250,8 @@ public final class RequestRegistry {
             RequestKey key = request.keys().getFirst();
             if (key.userId() != 0 || !key.userName().equals(name)) {
                 addCommit(new Commit(
-                        new RequestRecord(NO_TEAM, request.keys(), request.statements()),
+                        new RequestRecord(
+                                NO_TEAM, request.keys(), request.statements(), request.parameterOidsByStatement()),
                         commit.clusterTimeMillis(),
                         commit.ticket() == null ? null : commit.ticket().toPrivileged()));
             }
@@ -319,6 +320,9 @@ public final class RequestRegistry {
                         .mapToLong(key -> 2L * OBJECT_BYTES + key.requestId().length())
                         .sum()
                 + (long) request.statements().size() * OBJECT_BYTES
+                + request.parameterOidsByStatement().values().stream()
+                        .mapToLong(oids -> OBJECT_BYTES + (long) Integer.BYTES * oids.length)
+                        .sum()
                 + (ticket == null ? 0 : 4 * OBJECT_BYTES + ticket.sql().length());
     }
 }

@@ -1,9 +1,20 @@
 package gangway.control.ticket;
 
 import java.util.List;
+import java.util.Map;
 
-/** The request ids of a transaction, and what is needed to recognize and answer its repeat. */
-public record RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
+/**
+ * The request ids of a transaction, and what is needed to recognize and answer its repeat.
+ *
+ * @param parameterOidsByStatement the parameter types of each write, by the hash of its text. A repeat can't infer them if
+ *     the write's table is gone.
+ */
+public record RequestRecord(
+        String team, List<RequestKey> keys, List<StatementRun> statements, Map<Long, int[]> parameterOidsByStatement) {
+    public RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
+        this(team, keys, statements, Map.of());
+    }
+
     /**
      * Consecutive writes or schema changes that have the same command tag.
      *

@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.administration.AdministrationStatements;
 import gangway.coordinator.ddl.SchemaStatements;
+import gangway.coordinator.pgcatalog.PostgresTypes;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.ExplainStatement;
@@ -22,6 +23,7 @@ import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
 import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -68,14 +70,25 @@ final class StatementDispatcher {
                 throw exception;
             }
             return new PreparedStatement(
-                    statement.sql(),
-                    syntax,
-                    null,
-                    parameterTypes.stream()
-                            .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
-                            .toList(),
-                    null);
+                    statement.sql(), syntax, null, inferFromOriginal(statement.sql(), parameterTypes), null);
         }
+    }
+
+    /** Completes {@code declaredTypes} as the original did, so that equal parameters have equal values and hashes. */
+    private List<DataType> inferFromOriginal(String sql, List<DataType> declaredTypes) {
+        int[] oids = session.getRequestIds().getOriginalParameterOids(sql);
+        List<DataType> types = new ArrayList<>();
+        for (int index = 0; index < Math.max(declaredTypes.size(), oids.length); index++) {
+            if (index < declaredTypes.size() && !declaredTypes.get(index).equals(DataType.UNKNOWN)) {
+                types.add(declaredTypes.get(index));
+            } else {
+                types.add(
+                        index < oids.length
+                                ? PostgresTypes.findType(oids[index]).orElse(DataType.TEXT)
+                                : DataType.TEXT);
+            }
+        }
+        return types;
     }
 
     private PreparedStatement analyzeStatement(ParsedStatement statement, List<DataType> parameterTypes) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.Command;
@@ -17,6 +18,7 @@ import gangway.coordinator.security.Identity;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An id can be set at any point of a transaction, so every transaction logs its statements.
  */
 public final class RequestIds {
+    /** Bounds the record of a transaction whose writes have ever new texts. */
+    private static final int MAX_TYPED_STATEMENT_COUNT = 100;
+
     /** A read whose result a statement with the same id would get. {@code isJoined} says that this one did. */
     private record RetainedRead(QueryRequest request, long ticketId, boolean isJoined) {}
 
@@ -38,6 +43,7 @@ public final class RequestIds {
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
     private final Set<String> checkedIds = new HashSet<>();
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
+    private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
 
     /** An id that was set outside a transaction block, and that no transaction has used yet; empty if there is none. */
     private String pendingId;
@@ -142,6 +148,21 @@ public final class RequestIds {
                 parameterValues);
     }
 
+    public void recordParameterTypes(String sql, List<DataType> types) {
+        if (!types.isEmpty() && parameterOidsByStatement.size() < MAX_TYPED_STATEMENT_COUNT) {
+            parameterOidsByStatement.computeIfAbsent(
+                    hashStatement(sql, List.of()),
+                    _ -> types.stream().mapToInt(DataType::getOid).toArray());
+        }
+    }
+
+    /** Returns the OIDs of the parameter types that {@code sql} had in a repeat's original, or none if they are unknown. */
+    public int[] getOriginalParameterOids(String sql) {
+        return requireNonNull(original)
+                .parameterOidsByStatement()
+                .getOrDefault(hashStatement(sql, List.of()), new int[0]);
+    }
+
     /** Logs a statement that has run. Throws if the transaction is a repeat and differs from its original. */
     public void recordStatement(long statementHash, String tag) {
         log.addStatement(statementHash, tag);
@@ -193,11 +214,16 @@ public final class RequestIds {
         attachPendingId();
         return transactionIds.isEmpty()
                 ? null
-                : new RequestRecord(session.getLatestIdentity().team(), listKeys(), log.listRuns());
+                : new RequestRecord(
+                        session.getLatestIdentity().team(),
+                        listKeys(),
+                        log.listRuns(),
+                        new TreeMap<>(parameterOidsByStatement));
     }
 
     public void clearStatements() {
         log.clear();
+        parameterOidsByStatement.clear();
         statementCountsBySavepointId.clear();
     }
 
