@@ -3,6 +3,7 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -187,6 +188,25 @@ class TransactionTest extends ClientTestBase {
 
             assertThat(wire.runQuery(script + "missing")).endsWith("C:COMMIT", "E:42P01", "Z:I");
             client.assertRows("TABLE scripted", "1");
+        }
+    }
+
+    @Test
+    void commitFailsIfTheQueryOfAHeldCursorDoes() throws SQLException {
+        client.execute(
+                "CREATE TABLE outbox WITH (shards = 1) AS SELECT generate_series(1, 300000) AS id",
+                "SET gangway.max_threads_per_worker = 1");
+        // The last row is computed well after the first ones can be fetched.
+        String declaration =
+                "DECLARE sent CURSOR WITH HOLD FOR SELECT repeat(md5(id::text), 4), CASE WHEN id = 300000 THEN 1 / (length(pg_sleep(2)::text) + %s) END FROM outbox";
+
+        client.assertError("22012", "BEGIN; " + declaration.formatted(0) + "; TRUNCATE outbox; COMMIT");
+        client.execute("ROLLBACK");
+        client.assertRows("SELECT count(*) FROM outbox", "300000");
+
+        client.execute("BEGIN", declaration.formatted(1), "TRUNCATE outbox", "COMMIT");
+        try (Statement statement = client.connection().createStatement()) {
+            assertThat(statement.executeUpdate("MOVE ALL IN sent")).isEqualTo(300000);
         }
     }
 

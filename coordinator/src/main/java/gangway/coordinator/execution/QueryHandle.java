@@ -72,6 +72,18 @@ public final class QueryHandle implements AutoCloseable {
         }
     }
 
+    /** Waits until all rows have arrived, or throws the statement's failure. */
+    public void awaitEnd() {
+        while (!hasEnded()) {
+            Blocking.acquirePermit(changes);
+        }
+        awaitResult(_ -> {});
+    }
+
+    private synchronized boolean hasEnded() {
+        return isEnded;
+    }
+
     /** Waits for the next batch, which is valid until the next call. Returns null only after a complete result. */
     public @Nullable Batch readBatch() {
         awaitResult(_ -> {});

@@ -14,6 +14,7 @@ final class BatchRowStream implements RowStream {
 
     private final BatchReader reader;
     private final Supplier<BatchReader> previews;
+    private final Runnable awaitQueryEnd;
     private final Runnable onClose;
     private Batch batch;
     private int nextRowIndex;
@@ -34,6 +35,11 @@ final class BatchRowStream implements RowStream {
 
     /** {@code previews} supplies readers of the batches that {@code reader} could return next without waiting. */
     BatchRowStream(BatchReader reader, Supplier<BatchReader> previews, Runnable onClose) {
+        this(reader, previews, () -> {}, onClose);
+    }
+
+    BatchRowStream(BatchReader reader, Supplier<BatchReader> previews, Runnable awaitQueryEnd, Runnable onClose) {
+        this.awaitQueryEnd = awaitQueryEnd;
         this.previews = previews;
         this.reader = reader;
         this.onClose = onClose;
@@ -70,6 +76,14 @@ final class BatchRowStream implements RowStream {
         preview.batch = batch;
         preview.nextRowIndex = isClosed ? 0 : nextRowIndex;
         return preview;
+    }
+
+    @Override
+    public void awaitStoredRows() {
+        // A failed read has already reported its error.
+        if (!isClosed && !isReading) {
+            awaitQueryEnd.run();
+        }
     }
 
     private void advanceBatch() {

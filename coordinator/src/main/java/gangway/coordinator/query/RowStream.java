@@ -20,6 +20,9 @@ public interface RowStream extends AutoCloseable {
         return new BatchRowStream(new Batch(0));
     }
 
+    /** Waits until the coordinator has stored all unread rows. Throws if the query fails. */
+    default void awaitStoredRows() {}
+
     /** Cancels the query if it is still running, and frees the rows. */
     @Override
     void close();

@@ -180,6 +180,10 @@ final class TicketClient {
                 },
                 handle::openPreview,
                 () -> {
+                    cancellation.setTarget(handle::cancel);
+                    handle.awaitEnd();
+                },
+                () -> {
                     allocation.close();
                     handle.close();
                 });

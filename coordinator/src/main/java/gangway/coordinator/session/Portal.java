@@ -76,6 +76,12 @@ public final class Portal {
         return result;
     }
 
+    void awaitStoredRows() {
+        if (result instanceof StatementResult.Rows rows) {
+            rows.stream().awaitStoredRows();
+        }
+    }
+
     void close() {
         if (result != null) {
             result.close();

@@ -101,6 +101,15 @@ public final class Portals {
         closeMatching(openPortal -> openPortal.lifetime() == Lifetime.TRANSACTION);
     }
 
+    /** As in PostgreSQL, a transaction commits only if the queries of its {@code WITH HOLD} cursors have succeeded. */
+    void awaitHeldResults() {
+        for (OpenPortal openPortal : portalsByName.values()) {
+            if (openPortal.lifetime() == Lifetime.HELD_IF_COMMITTED) {
+                openPortal.portal().awaitStoredRows();
+            }
+        }
+    }
+
     void holdAfterCommit() {
         portalsByName.replaceAll(
                 (_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0, openPortal.allocation()));

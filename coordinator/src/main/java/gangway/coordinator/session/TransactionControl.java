@@ -154,6 +154,7 @@ final class TransactionControl {
     void commit() {
         transaction.endBlock();
         portals.closeBeforeCommit();
+        portals.awaitHeldResults();
         if (!requestIds.hasStatements() && !transaction.hasChanges()) {
             transaction.commit(null);
         } else if (detectRepeat() || !tryCommitChanges()) {
