@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A page without columns is one row.
  */
 public final class ColumnarWriter {
+    /** The most bytes that a reader accepts in a page of one row, which must fit a 256 MiB message between nodes. */
+    public static final int MAX_ROW_BYTES = 255 << 20;
+
     static final int COLUMN_HEADER_LENGTH = 3 * Integer.BYTES;
     static final int TEXT_OID = 0;
 

@@ -12,7 +12,7 @@ import java.util.Map;
  * linear for any chunk size. Not thread-safe.
  */
 public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScanner {
-    /** The most bytes in one record. */
+    /** The most bytes in one record, except in the columnar format. */
     public static final int MAX_RECORD_LENGTH = 64 << 20;
 
     private static final int MAX_FIELD_COUNT = 1 << 15;
@@ -34,12 +34,17 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
     private int[] fieldEnds = new int[16];
     private int fieldCount;
     private boolean hasRecord;
+    private int maxRecordLength = MAX_RECORD_LENGTH;
 
     RecordScanner() {}
 
     /** Creates a scanner of UTF-8 or binary input. */
     static RecordScanner create(CopyOptions options) {
-        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options, false);
+        RecordScanner scanner = options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options, false);
+        if (options.format == CopyOptions.Format.COLUMNAR) {
+            scanner.maxRecordLength = ColumnarWriter.MAX_ROW_BYTES;
+        }
+        return scanner;
     }
 
     /**
@@ -153,11 +158,11 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
         fieldStarts[fieldIndex] = NULL_START;
     }
 
-    static void checkRecordLength(long length) {
-        if (length > MAX_RECORD_LENGTH) {
+    final void checkRecordLength(long length) {
+        if (length > maxRecordLength) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "row exceeds the maximum of %s bytes".formatted(MAX_RECORD_LENGTH),
+                    "row exceeds the maximum of %s bytes".formatted(maxRecordLength),
                     "Check the line for a quote that is not closed.");
         }
     }

@@ -1,7 +1,10 @@
 package gangway.cli.backup;
 
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.coordinator.backup.BackupTable;
+import gangway.expression.text.OutputBuffer;
+import gangway.formats.ColumnarWriter;
 import gangway.storage.ScanCursor;
 import gangway.storage.SegmentStore;
 import gangway.storage.ShardVersion;
@@ -31,10 +34,26 @@ record SavedTable(BackupTable table, SegmentStore store) {
                 .iterator();
     }
 
-    /** Decodes every row, which also finds blocks that were wrong before their checksum was computed. Prints any damage. */
+    /**
+     * Returns whether the table can be restored, and prints the reason if not. It decodes every row, which also finds blocks
+     * that were wrong before their checksum was computed.
+     */
     boolean verifyRows() {
+        List<DataType> types = table.definition().getColumnTypes();
+        ColumnarWriter writer = new ColumnarWriter(types, types);
+        OutputBuffer page = new OutputBuffer();
         try {
-            readBatches().forEach(_ -> {});
+            for (Batch batch : readBatches()) {
+                for (int startRow = 0; startRow < batch.rowCount(); page.truncate(0)) {
+                    startRow += writer.writePage(batch, startRow, page);
+                    if (page.getLength() > ColumnarWriter.MAX_ROW_BYTES) {
+                        System.err.printf(
+                                "Table %s cannot be restored: a row has %s bytes, but the limit is %s bytes%n",
+                                table.definition().name(), page.getLength(), ColumnarWriter.MAX_ROW_BYTES);
+                        return false;
+                    }
+                }
+            }
             return true;
         } catch (UnreadableSegmentException exception) {
             System.err.printf("Table %s is damaged: %s%n", table.definition().name(), exception.getMessage());

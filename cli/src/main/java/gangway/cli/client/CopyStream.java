@@ -15,6 +15,9 @@ import org.postgresql.copy.CopyIn;
 
 /** Sends batches through one {@code COPY FROM STDIN}. The line number in a server's error counts its rows. */
 public final class CopyStream {
+    /** A page of one row can exceed the server's limit for one message. */
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
     private final CopyIn copy;
     private final ColumnarWriter writer;
     private final OutputBuffer output = new OutputBuffer();
@@ -47,7 +50,9 @@ public final class CopyStream {
     }
 
     private void sendOutput() throws SQLException {
-        copy.writeToCopy(output.getBytes(), 0, output.getLength());
+        for (int offset = 0; offset < output.getLength(); offset += MAX_MESSAGE_BYTES) {
+            copy.writeToCopy(output.getBytes(), offset, Math.min(MAX_MESSAGE_BYTES, output.getLength() - offset));
+        }
         output.truncate(0);
     }
 }

@@ -1,0 +1,29 @@
+# TO6: One row above 64 MiB failed a whole restore
+
+## Found by
+
+The independent test of the operator's tools on 0.4.0.
+
+## Symptom
+
+`backup` accepted a row of two 35 MB values, and `restore` then failed with 54000.
+
+## Cause
+
+`restore` uses `COPY`, which limited a row to 64 MiB in every format. The client also sent each page as one message.
+
+## Fix
+
+The columnar format accepts a row of 255 MiB, and the client divides it into messages of 1 MiB. The coordinator counts
+that memory as before.
+
+A worker can compute and store a still larger row, but no message between nodes can carry it, so `SELECT *` fails on it
+too. `backup` names such a table and exits with 1, and `restore` restores the others.
+
+## Test
+
+`BackupLimitsTest.restoresWideRowsAndNamesATableWithARowThatNoMessageCanHold`.
+
+## Cost
+
+The verification also encodes each row, in both commands.
