@@ -1,5 +1,6 @@
 package gangway.coordinator.compaction;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -48,6 +49,7 @@ public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final String SHORT_JOB_TEAM = "gangway_compaction";
     private static final String LONG_JOB_TEAM = "gangway_rewrite";
+    static final ImmutableList<String> TEAMS = ImmutableList.of(SHORT_JOB_TEAM, LONG_JOB_TEAM);
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
     private static final long MAX_BACKOFF_MILLIS = 32_000;
 
@@ -189,6 +191,11 @@ public final class Compactor implements AutoCloseable {
         return false;
     }
 
+    /** Returns the SQL text of the tickets that compact {@code table}. */
+    static String describeTicket(Table table) {
+        return "-- compaction of " + table.definition().name();
+    }
+
     private boolean writeAndCommit(CompactionJob job, Table table) {
         String team = job.isLong() ? LONG_JOB_TEAM : SHORT_JOB_TEAM;
         if (!controlPlane.getCatalog().teams().containsKey(team)) {
@@ -196,12 +203,7 @@ public final class Compactor implements AutoCloseable {
                     List.of(new CatalogChange.CreateTeam(team, TEAM_OPTIONS, true)), List.of()));
         }
         QueryRequest request = QueryRequest.createSessionless(
-                        team,
-                        team,
-                        "",
-                        null,
-                        "-- compaction of " + table.definition().name(),
-                        /* isDetached= */ false)
+                        team, team, "", null, describeTicket(table), /* isDetached= */ false)
                 .withWrite(true);
         QuerySpecification.Work work = new QuerySpecification.DistributedWork(new CompactionPlanner(job), 1, null);
         try (QueryHandle handle = submitQuery.apply(new QuerySpecification(

@@ -3,24 +3,20 @@ package gangway.coordinator.ddl;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
-import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.SchemaStatement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
     private final SessionState session;
     private final QueryRunner queries;
     private final ControlPlane controlPlane;
@@ -74,17 +70,7 @@ final class TableMaintenance {
                 Lists.transform(tables, table -> new CatalogChange.RequestRewrite(table.id(), isFull));
         session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
         for (TableDefinition table : tables) {
-            while (hasMarkedSegment(table.id())) {
-                session.getCancellation().throwIfCanceled();
-                Blocking.sleep(POLL_INTERVAL);
-            }
+            new RewriteWait(controlPlane, session.getCancellation(), table.id()).awaitRewrite();
         }
-    }
-
-    private boolean hasMarkedSegment(long tableId) {
-        Table table = controlPlane.getCatalog().tables().get(tableId);
-        return table != null
-                && table.writes().findNonEmptyShards().stream()
-                        .anyMatch(shard -> CompactionPolicy.hasMarkedSegment(table, shard));
     }
 }
