@@ -1,7 +1,9 @@
 package gangway.cli.backup;
 
-import com.google.common.collect.Sets;
+import static java.util.Objects.requireNonNull;
+
 import gangway.cli.client.ConnectionOptions;
+import gangway.columnar.SqlState;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.storage.PendingSegment;
@@ -13,23 +15,23 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /**
- * Nothing pins the version that is being copied, so a compaction or {@code DROP} may delete one of its segments. The
- * command then moves on to the latest version, and copies only the segments that it does not have yet.
+ * A {@code REPEATABLE READ} transaction pins the version that is being copied. If the pin is lost or a segment is unreadable,
+ * the command moves on to the latest version, and copies only the segments that it does not have yet.
  */
 @Command(name = "backup", description = "Saves one consistent version of all tables, views, teams and users.")
 public final class BackupCommand implements Callable<Integer> {
-    /** One attempt for each replica. */
-    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int MAX_VERSION_COUNT = 10;
 
     @Mixin
     ConnectionOptions server = new ConnectionOptions();
@@ -43,24 +45,23 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void saveBackup(Connection connection) throws IOException, SQLException {
-        byte[] manifestBytes = callFunction(connection, "gangway_export_manifest()");
+    void saveBackup(Connection connection) throws IOException, SQLException {
+        executeSql(connection, "SET idle_in_transaction_session_timeout = 0");
+        connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        connection.setAutoCommit(false);
+        BackupManifest manifest = fetchManifest(connection);
         directory.createEmpty();
         try (SegmentStore store = directory.openSegments()) {
-            Map<SegmentId, Exception> failures = new HashMap<>();
-            while (!copyVersion(connection, listSegments(BackupManifest.fromBytes(manifestBytes)), store, failures)) {
-                manifestBytes = callFunction(connection, "gangway_export_manifest()");
-            }
+            manifest = copyVersions(connection, manifest, store);
         }
-        directory.writeManifest(manifestBytes);
-        BackupManifest manifest = BackupManifest.fromBytes(manifestBytes);
+        directory.writeManifest(manifest.toBytes());
         try (SegmentStore store = directory.openSegments()) {
             long damagedCount = manifest.tables().parallelStream()
                     .filter(table -> !new SavedTable(table, store).verifyRows())
                     .count();
             if (damagedCount > 0) {
                 throw new IOException(
-                        "%s of %s tables are damaged in the cluster, and only the others can be restored from this backup"
+                        "%s of %s tables are damaged or unreadable, and only the others can be restored from this backup"
                                 .formatted(damagedCount, manifest.tables().size()));
             }
         }
@@ -79,31 +80,93 @@ public final class BackupCommand implements Callable<Integer> {
                         manifest.users().size());
     }
 
-    /** Returns whether {@code store} now holds exactly {@code segments}. A segment may fail in only one version. */
-    private static boolean copyVersion(
-            Connection connection, Set<SegmentId> segments, SegmentStore store, Map<SegmentId, Exception> failures)
-            throws IOException {
-        for (SegmentId obsolete : Sets.difference(store.listSegments(), segments)) {
-            store.deleteSegment(obsolete);
-        }
-        for (SegmentId id : Sets.difference(segments, store.listSegments())) {
-            Exception failure = failures.get(id);
-            if (failure != null) {
-                throw new IOException(
-                        "cannot copy %s from any replica: %s".formatted(id, failure.getMessage()), failure);
+    /** Returns the version that {@code store} now holds, except for tables with a segment that has failed twice. */
+    private static BackupManifest copyVersions(Connection connection, BackupManifest firstVersion, SegmentStore store)
+            throws IOException, SQLException {
+        Set<SegmentId> failedIds = new HashSet<>();
+        BackupManifest manifest = firstVersion;
+        for (int versionCount = 1; ; versionCount++) {
+            boolean isLastVersion = versionCount == MAX_VERSION_COUNT;
+            try {
+                if (versionCount > 1) {
+                    manifest = fetchManifest(connection);
+                }
+                boolean hasNewFailure = failedIds.addAll(copyVersion(connection, manifest, store));
+                connection.rollback();
+                if (!hasNewFailure || isLastVersion) {
+                    return manifest;
+                }
+            } catch (SQLException exception) {
+                if (isLastVersion || !hasState(exception, SqlState.SERIALIZATION_FAILURE)) {
+                    throw exception;
+                }
+                connection.rollback();
             }
-            for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !store.hasSegment(id); attempt++) {
-                try {
-                    copySegment(connection, id, attempt, store);
-                } catch (SQLException | UnreadableSegmentException exception) {
-                    failures.put(id, exception);
+        }
+    }
+
+    private static BackupManifest fetchManifest(Connection connection) throws SQLException {
+        List<BackupManifest> parts = new ArrayList<>();
+        int objectCount = 0;
+        do {
+            parts.add(BackupManifest.fromBytes(
+                    requireNonNull(callFunction(connection, "gangway_export_manifest(%s)".formatted(objectCount)))));
+            objectCount += parts.getLast().countObjects();
+        } while (parts.getLast().countObjects() > 0);
+        return BackupManifest.mergeParts(parts);
+    }
+
+    /** Returns the first segment of each table that no replica could deliver. The table's later segments are skipped. */
+    private static Set<SegmentId> copyVersion(Connection connection, BackupManifest manifest, SegmentStore store)
+            throws IOException, SQLException {
+        Set<SegmentId> obsoleteIds = new HashSet<>(store.listSegments());
+        if (!obsoleteIds.isEmpty()) {
+            manifest.tables().forEach(table -> listSegments(table).forEach(obsoleteIds::remove));
+        }
+        for (SegmentId id : obsoleteIds) {
+            store.deleteSegment(id);
+        }
+        executeSql(connection, "SAVEPOINT copy");
+        Set<SegmentId> failedIds = new HashSet<>();
+        for (BackupTable table : manifest.tables()) {
+            for (SegmentId id : listSegments(table)) {
+                if (!store.hasSegment(id) && !copyFromAnyReplica(connection, table, id, store)) {
+                    failedIds.add(id);
+                    break;
                 }
             }
         }
-        return store.listSegments().equals(segments);
+        return failedIds;
     }
 
-    private static void copySegment(Connection connection, SegmentId id, int attempt, SegmentStore store)
+    /** Returns whether the segment was copied, and prints the reason if not. */
+    private static boolean copyFromAnyReplica(
+            Connection connection, BackupTable table, SegmentId id, SegmentStore store)
+            throws IOException, SQLException {
+        String reason = "no replica is available";
+        for (int replicaIndex = 0; ; replicaIndex++) {
+            try {
+                if (copySegment(connection, id, replicaIndex, store)) {
+                    return true;
+                }
+                System.err.printf(
+                        "Cannot copy shard %s of table %s: %s%n",
+                        id.shard(), table.definition().name(), reason);
+                return false;
+            } catch (UnreadableSegmentException exception) {
+                reason = String.valueOf(exception.getMessage());
+            } catch (SQLException exception) {
+                if (!hasState(exception, SqlState.IO_ERROR)) {
+                    throw exception;
+                }
+                reason = String.valueOf(exception.getMessage());
+                executeSql(connection, "ROLLBACK TO SAVEPOINT copy");
+            }
+        }
+    }
+
+    /** Returns false if {@code replicaIndex} is beyond the last replica. */
+    private static boolean copySegment(Connection connection, SegmentId id, int replicaIndex, SegmentStore store)
             throws IOException, SQLException {
         try (PendingSegment segment = store.createSegment(id)) {
             long offset = 0;
@@ -112,31 +175,44 @@ public final class BackupCommand implements Callable<Integer> {
                 chunk = callFunction(
                         connection,
                         "gangway_read_segment(%s, %s, %s, %s, %s)"
-                                .formatted(id.tableId(), id.shard(), id.writeId(), offset, attempt));
+                                .formatted(id.tableId(), id.shard(), id.writeId(), offset, replicaIndex));
+                if (chunk == null) {
+                    return false;
+                }
                 segment.appendBytes(chunk);
                 offset += chunk.length;
             } while (chunk.length > 0);
             segment.commit();
+            return true;
         }
     }
 
-    private static Set<SegmentId> listSegments(BackupManifest manifest) {
-        Set<SegmentId> segments = new LinkedHashSet<>();
-        for (BackupTable table : manifest.tables()) {
-            for (int shard = 0; shard < table.shards().size(); shard++) {
-                for (long writeId : table.shards().get(shard).getWriteIds()) {
-                    segments.add(new SegmentId(table.getId(), shard, writeId));
-                }
+    private static List<SegmentId> listSegments(BackupTable table) {
+        List<SegmentId> segments = new ArrayList<>();
+        for (int shard = 0; shard < table.shards().size(); shard++) {
+            for (long writeId : table.shards().get(shard).getWriteIds()) {
+                segments.add(new SegmentId(table.getId(), shard, writeId));
             }
         }
         return segments;
     }
 
-    private static byte[] callFunction(Connection connection, String call) throws SQLException {
+    private static boolean hasState(SQLException exception, SqlState state) {
+        return state.getCode().equals(exception.getSQLState());
+    }
+
+    private static void executeSql(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private static byte @Nullable [] callFunction(Connection connection, String call) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery("SELECT " + call)) {
             result.next();
-            return Base64.getDecoder().decode(result.getString(1));
+            String value = result.getString(1);
+            return value == null ? null : Base64.getDecoder().decode(value);
         }
     }
 }

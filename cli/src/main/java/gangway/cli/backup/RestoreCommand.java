@@ -2,6 +2,7 @@ package gangway.cli.backup;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.cli.client.ConnectionOptions;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.Batch;
@@ -16,7 +17,9 @@ import gangway.storage.UnreadableSegmentException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -26,6 +29,10 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/**
+ * A full restore loads each table into a temporary one, with a commit of its own, and publishes them all in one last
+ * transaction. That transaction holds only definitions, so its commit record does not grow with shards and statistics.
+ */
 @Command(name = "restore", description = "Restores a backup, in one transaction, into a cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
@@ -50,44 +57,49 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private void restoreBackup(Connection connection) throws IOException, SQLException {
-        byte[] manifestBytes = directory.readManifest();
-        BackupManifest manifest = BackupManifest.fromBytes(manifestBytes);
-        String encodedManifest = Base64.getEncoder().encodeToString(manifestBytes);
+        BackupManifest manifest = BackupManifest.fromBytes(directory.readManifest());
         connection.setAutoCommit(false);
         try (SegmentStore store = directory.openSegments()) {
             if (selection == null) {
-                restoreEverything(connection, manifest, encodedManifest, store);
+                restoreEverything(connection, manifest, store);
             } else {
                 BackupTable table = selection.findTable(manifest);
                 QualifiedName name = selection.getNewName(table);
-                executeSql(
+                callFunction(
                         connection,
-                        "SELECT gangway_import_table(?, ?, ?, ?)",
-                        encodedManifest,
+                        "gangway_import_table(?, ?, ?, ?)",
+                        encodeDefinition(table),
                         table.getId(),
                         name.schema(),
                         name.name());
-                restoreRows(connection, new SavedTable(table, store), name);
+                restoreRows(connection, new SavedTable(table, store), name, name);
                 connection.commit();
                 System.out.println("Restored table " + name);
             }
         }
     }
 
-    private static void restoreEverything(
-            Connection connection, BackupManifest manifest, String encodedManifest, SegmentStore store)
+    private static void restoreEverything(Connection connection, BackupManifest manifest, SegmentStore store)
             throws IOException, SQLException {
-        // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
-        executeSql(connection, "SELECT gangway_import_manifest(?)", encodedManifest);
+        // This finds a conflict before any row is loaded.
+        importDefinitions(connection, manifest);
+        connection.rollback();
         List<QualifiedName> damagedNames = new ArrayList<>();
         for (BackupTable table : manifest.tables()) {
             SavedTable saved = new SavedTable(table, store);
             QualifiedName name = table.definition().name();
             if (saved.verifyRows()) {
-                restoreRows(connection, saved, name);
+                String stagedName = callFunction(connection, "gangway_stage_table(?)", encodeDefinition(table));
+                restoreRows(connection, saved, name, new QualifiedName("pg_temp", stagedName));
+                connection.commit();
             } else {
-                executeSql(connection, "DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
                 damagedNames.add(name);
+            }
+        }
+        importDefinitions(connection, manifest).forEach(System.out::println);
+        for (QualifiedName name : damagedNames) {
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
             }
         }
         connection.commit();
@@ -98,11 +110,12 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println("Restored " + BackupCommand.describeContents(manifest));
     }
 
-    private static void restoreRows(Connection connection, SavedTable saved, QualifiedName name) throws SQLException {
+    private static void restoreRows(
+            Connection connection, SavedTable saved, QualifiedName name, QualifiedName targetName) throws SQLException {
         BackupTable table = saved.table();
         CopyStream copy = new CopyStream(
                 connection,
-                Identifiers.quoteName(name),
+                Identifiers.quoteName(targetName),
                 table.definition().columns().stream()
                         .map(column -> new CopyColumn(column.name(), column.type(), true))
                         .toList(),
@@ -120,12 +133,39 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.printf("%s: %,d rows%n", name, rowCount);
     }
 
-    private static void executeSql(Connection connection, String sql, Object... parameters) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    /** Returns the server's notes on the settings that it had to change. */
+    private static List<String> importDefinitions(Connection connection, BackupManifest manifest) throws SQLException {
+        BackupManifest definitions = manifest.withoutSegments();
+        List<String> notes = new ArrayList<>();
+        for (int objectCount = 0; objectCount < definitions.countObjects(); ) {
+            BackupManifest part = definitions.selectPart(objectCount);
+            // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
+            callFunction(connection, "gangway_import_manifest(?)", encodeManifest(part))
+                    .lines()
+                    .forEach(notes::add);
+            objectCount += part.countObjects();
+        }
+        return notes;
+    }
+
+    private static String encodeDefinition(BackupTable table) {
+        return encodeManifest(BackupManifest.fromTable(table.withoutSegments()));
+    }
+
+    private static String encodeManifest(BackupManifest manifest) {
+        return Base64.getEncoder().encodeToString(manifest.toBytes());
+    }
+
+    @CanIgnoreReturnValue
+    private static String callFunction(Connection connection, String call, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT " + call)) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setObject(index + 1, parameters[index]);
             }
-            statement.execute();
+            try (ResultSet result = statement.executeQuery()) {
+                result.next();
+                return result.getString(1);
+            }
         }
     }
 }

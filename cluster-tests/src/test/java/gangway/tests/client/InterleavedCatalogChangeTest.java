@@ -117,8 +117,14 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
     }
 
     private Set<String> describeCatalog(String prefix) throws SQLException {
-        BackupManifest manifest = BackupManifest.fromBytes(Base64.getDecoder()
-                .decode(client.queryRows("SELECT gangway_export_manifest()").getFirst()));
+        BackupManifest manifest = BackupManifest.mergeParts(List.of());
+        BackupManifest part;
+        do {
+            part = BackupManifest.fromBytes(Base64.getDecoder()
+                    .decode(client.queryRows("SELECT gangway_export_manifest(%s)".formatted(manifest.countObjects()))
+                            .getFirst()));
+            manifest = BackupManifest.mergeParts(List.of(manifest, part));
+        } while (part.countObjects() > 0);
         return Stream.of(
                         manifest.schemas().entrySet(),
                         manifest.teams(),

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A table as a {@link BackupManifest} stores it. {@code statistics} is keyed by column id. */
+/** A table as a {@link BackupManifest} stores it. A restore ignores {@code statistics}, which only 0.4.0 and earlier wrote. */
 public record BackupTable(
         TableDefinition definition,
         ObjectAttributes attributes,
@@ -39,6 +39,11 @@ public record BackupTable(
                 ContiguousSet.closedOpen(0, table.definition().getShardCount()).asList(),
                 shard -> new ShardSegments(table.writes().listSegments(shard), List.of()));
         return new BackupTable(
-                table.definition(), table.attributes(), shards, table.writes().getRowCount(), table.statistics());
+                table.definition(), table.attributes(), shards, table.writes().getRowCount(), Map.of());
+    }
+
+    /** Returns what the server needs to recreate the table. */
+    public BackupTable withoutSegments() {
+        return new BackupTable(definition, attributes, List.of(), rowCount, Map.of());
     }
 }

@@ -1,7 +1,8 @@
 package gangway.coordinator.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
@@ -10,12 +11,14 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
+import gangway.control.catalog.Worker;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,14 +33,18 @@ final class ManifestImporter {
     private final Transaction transaction;
     private final LongSupplier idAllocator;
     private final AccessControl access;
+    private final String temporarySchema;
+    private final List<String> notes = new ArrayList<>();
 
-    ManifestImporter(Transaction transaction, LongSupplier idAllocator, AccessControl access) {
+    ManifestImporter(Transaction transaction, LongSupplier idAllocator, AccessControl access, String temporarySchema) {
         this.transaction = transaction;
         this.idAllocator = idAllocator;
         this.access = access;
+        this.temporarySchema = temporarySchema;
     }
 
-    void importManifest(BackupManifest manifest) {
+    /** Imports one {@linkplain BackupManifest#selectPart part}, and returns a note for each setting that it had to change. */
+    List<String> importManifest(BackupManifest manifest) {
         manifest.teams().forEach(this::importTeam);
         for (User user : manifest.users()) {
             if (!user.name().equals(access.identity().userName())) {
@@ -45,12 +52,43 @@ final class ManifestImporter {
             }
         }
         manifest.schemas().forEach(this::importSchema);
-        manifest.tables()
-                .forEach(table ->
-                        importTable(table.definition(), table.definition().name(), table.attributes()));
-        Map<QualifiedName, View> remainingViews = new HashMap<>(
-                Maps.uniqueIndex(manifest.views(), view -> view.definition().name()));
-        manifest.views().forEach(view -> importView(view.definition().name(), remainingViews));
+        manifest.tables().forEach(this::publishTable);
+        manifest.views().forEach(this::importView);
+        return notes;
+    }
+
+    /** Creates the temporary table that receives the rows of {@code table}, and returns its name. */
+    String stageTable(BackupTable table) {
+        String team = access.identity().team();
+        if (!transaction.getCatalog().hasSchema(temporarySchema)) {
+            transaction.addChange(new CatalogChange.CreateSchema(temporarySchema, team));
+        }
+        // The rows count for the storage_limit of their final owner, if that exists already.
+        String owner = table.attributes().owner();
+        QualifiedName name = getStagedName(table);
+        importTable(
+                table.definition(),
+                name,
+                new ObjectAttributes(
+                        transaction.getCatalog().teams().containsKey(owner) ? owner : team, Map.of(), Map.of()));
+        return name.name();
+    }
+
+    /** Gives the staged table its saved name and attributes. Without one, the table is created empty. */
+    private void publishTable(BackupTable table) {
+        QualifiedName name = table.definition().name();
+        if (transaction.getCatalog().findRelation(getStagedName(table)) instanceof TableDefinition staged) {
+            transaction.addChange(new CatalogChange.AlterTable(staged.applyRename(name)));
+            transaction.addChange(new CatalogChange.AlterRelationAttributes(
+                    staged.id(), new AttributeChange.SetOwner(table.attributes().owner())));
+            importRelationAttributes(staged.id(), table.attributes());
+        } else {
+            importTable(table.definition(), name, table.attributes());
+        }
+    }
+
+    private QualifiedName getStagedName(BackupTable table) {
+        return new QualifiedName(temporarySchema, "restored_" + table.getId());
     }
 
     /** Keeps the table's owner and comments. It omits the privileges, which may have been revoked since the backup. */
@@ -67,13 +105,21 @@ final class ManifestImporter {
 
     private void importTeam(Team team) {
         TeamSettings settings = team.settings();
+        int threadLimit = transaction.getCatalog().workers().stream()
+                .filter(worker -> worker.membership() != Worker.Membership.DROPPED)
+                .mapToInt(worker -> worker.identity().threadCapacity())
+                .reduce(settings.threadLimit(), Math::min);
+        if (threadLimit < settings.threadLimit()) {
+            notes.add("Lowered the thread_limit of team %s from %s to %s, the capacity of the smallest worker"
+                    .formatted(team.name(), settings.threadLimit(), threadLimit));
+        }
         TeamOptions options = new TeamOptions(
-                settings.threadLimit(),
+                threadLimit,
                 settings.weight(),
                 settings.maxRunTimeMillis(),
                 settings.maxQueuedCount(),
                 settings.queueOrder(),
-                settings.storageLimitBytes());
+                requireNonNullElse(settings.storageLimitBytes(), TeamOptions.UNLIMITED_BYTES));
         transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
         transaction.addChange(new CatalogChange.AlterTeam(team.name(), options));
         transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));
@@ -108,17 +154,11 @@ final class ManifestImporter {
         importRelationAttributes(definition.id(), attributes);
     }
 
-    /** Imports the view {@code name} after the views that it reads, unless it is imported already or is a table. */
-    private void importView(QualifiedName name, Map<QualifiedName, View> remainingViews) {
-        View view = remainingViews.remove(name);
-        if (view == null) {
-            return;
-        }
+    private void importView(View view) {
         ViewDefinition saved = view.definition();
-        saved.dependencies().forEach(dependency -> importView(dependency, remainingViews));
         ViewDefinition definition = new ViewDefinition(
                 idAllocator.getAsLong(),
-                name,
+                saved.name(),
                 saved.columns(),
                 saved.querySql(),
                 saved.searchPath(),

@@ -1,13 +1,14 @@
 package gangway.coordinator.cluster;
 
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.FileId;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ReadChunk;
 import gangway.transport.NodeAddress;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads segment files from workers as replica repair does, so it needs no grant. Thread-safe. */
 public final class SegmentFetcher {
@@ -17,20 +18,22 @@ public final class SegmentFetcher {
         this.endpoint = endpoint;
     }
 
-    /** Consecutive values of {@code attempt} read from different replicas. */
-    public CompletableFuture<ReadChunk.Chunk> fetchChunk(Catalog catalog, ReadChunk request, int attempt) {
+    /**
+     * Reads a file of the version {@code pinned} from one replica, or returns null if {@code replicaIndex} is beyond the last.
+     * A file that {@code latest} still has may have moved, and one that it lacks is only where it was.
+     */
+    public @Nullable CompletableFuture<ReadChunk.Chunk> fetchChunk(
+            Catalog pinned, Catalog latest, ReadChunk request, int replicaIndex) {
         FileId file = request.file();
-        int[] replicas = catalog.findTable(file.tableId()) == null
-                ? new int[0]
-                : catalog.getReadableReplicas(file.tableId(), file.shard());
-        if (replicas.length == 0) {
-            throw new SqlException(
-                    SqlState.IO_ERROR,
-                    "shard %s of table %s has no readable replica".formatted(file.shard(), file.tableId()));
+        int[] replicas = Stream.of(latest, pinned.withMembership(latest))
+                .filter(catalog -> catalog.findTable(file.tableId()) != null)
+                .flatMapToInt(catalog -> Arrays.stream(catalog.getReadableReplicas(file.tableId(), file.shard())))
+                .distinct()
+                .toArray();
+        if (replicaIndex < 0 || replicaIndex >= replicas.length) {
+            return null;
         }
-        String address = catalog.getWorker(replicas[Math.floorMod(attempt, replicas.length)])
-                .identity()
-                .address();
+        String address = latest.getWorker(replicas[replicaIndex]).identity().address();
         return request.sendRequest(endpoint, NodeAddress.parse(address));
     }
 }

@@ -8,6 +8,10 @@ import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.protocol.Command;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the files of one catalog version on the workers, until it is closed or the coordinator's lease ends. Thread-safe. */
@@ -18,6 +22,9 @@ public final class SnapshotPin implements AutoCloseable {
     private final long requestId;
     private volatile @Nullable SqlError endCause;
     private volatile @Nullable SnapshotAttributes attributes;
+
+    private volatile Supplier<Future<?>> timeoutScheduler = () -> CompletableFuture.completedFuture(null);
+    private volatile Future<?> timeout = timeoutScheduler.get();
 
     SnapshotPin(ControlPlane controlPlane, long requestId) {
         this.controlPlane = controlPlane;
@@ -59,14 +66,27 @@ public final class SnapshotPin implements AutoCloseable {
         }
     }
 
-    /** Closes the pin, and makes {@link #checkHeld} throw {@code cause}. */
-    public void expire(SqlError cause) {
+    /** Closes the pin after {@code timeoutMillis}, and then makes {@link #checkHeld} throw {@code cause}. */
+    public void startTimeout(long timeoutMillis, SqlError cause) {
+        timeoutScheduler =
+                () -> ForkJoinPool.commonPool().schedule(() -> expire(cause), timeoutMillis, TimeUnit.MILLISECONDS);
+        restartTimeout();
+    }
+
+    /** Makes the timeout of {@link #startTimeout} count from now, unless it has passed. */
+    public void restartTimeout() {
+        timeout.cancel(false);
+        timeout = timeoutScheduler.get();
+    }
+
+    private void expire(SqlError cause) {
         endCause = cause;
         close();
     }
 
     @Override
     public void close() {
+        timeout.cancel(false);
         markEnded();
         controlPlane.releaseSnapshot(requestId);
     }

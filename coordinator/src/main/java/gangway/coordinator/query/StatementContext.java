@@ -81,8 +81,9 @@ final class StatementContext implements EvaluationContext {
             }
             case "pg_cancel_backend" -> signalSession(arguments.getInt(0), false);
             case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);
-            case "gangway_export_manifest" -> new BackupFunctions(session).exportManifest();
+            case "gangway_export_manifest" -> new BackupFunctions(session).exportManifest(arguments);
             case "gangway_read_segment" -> new BackupFunctions(session).readSegment(arguments);
+            case "gangway_stage_table" -> new BackupFunctions(session).stageTable(arguments);
             case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
             case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);
             default -> {

@@ -4,12 +4,9 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.SnapshotPin;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /** The catalog version of a {@code REPEATABLE READ} transaction. It keeps files on the workers, so it has a time limit. */
-record TransactionSnapshot(SnapshotPin pin, Future<?> expiry) {
+record TransactionSnapshot(SnapshotPin pin) {
     /** Waits for a version that includes every commit that preceded the call. */
     static TransactionSnapshot takeSnapshot(
             ControlPlane controlPlane, Cancellation cancellation, long maxDurationMillis) {
@@ -24,14 +21,11 @@ record TransactionSnapshot(SnapshotPin pin, Future<?> expiry) {
                 SqlState.SERIALIZATION_FAILURE,
                 "the snapshot of the transaction is older than the team's max_run_time of %s ms"
                         .formatted(maxDurationMillis));
-        return new TransactionSnapshot(
-                pin,
-                ForkJoinPool.commonPool()
-                        .schedule(() -> pin.expire(timeout), maxDurationMillis, TimeUnit.MILLISECONDS));
+        pin.startTimeout(maxDurationMillis, timeout);
+        return new TransactionSnapshot(pin);
     }
 
     void close() {
-        expiry.cancel(false);
         pin.close();
     }
 }

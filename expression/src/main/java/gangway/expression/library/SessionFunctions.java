@@ -85,10 +85,11 @@ final class SessionFunctions {
 
     /** Functions with side effects that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
-            "gangway_export_manifest() text",
-            "gangway_import_manifest(text) void",
+            "gangway_export_manifest(int4) text",
+            "gangway_import_manifest(text) text",
             "gangway_import_table(text,int8,text,text) void",
             "gangway_read_segment(int8,int4,int8,int8,int4) text",
+            "gangway_stage_table(text) text",
             "set_config(text,text,bool) text",
             "pg_cancel_backend(int4) bool",
             "pg_terminate_backend(int4,int8?) bool");

@@ -1,0 +1,147 @@
+package gangway.tests.backup;
+
+import static gangway.tests.backup.SampleDatabase.runCommand;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
+import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupLimitsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void savesTheOtherTablesIfASegmentIsDamagedOnEveryReplica() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql(
+                    "CREATE TABLE damaged WITH (shards = 1) AS SELECT md5(n::text) FROM generate_series(1, 50000) n",
+                    "CREATE TABLE intact AS SELECT generate_series(1, 100) AS n");
+            cluster.stopCluster();
+            Path file = MoreFiles.listFiles(Path.of(cluster.getNode("worker-0").dataDirectory(), "segments")).stream()
+                    .filter(path -> path.toString().endsWith(".segment"))
+                    .collect(MoreCollectors.onlyElement());
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+            cluster.startCluster();
+
+            assertFailure(runCommand("backup", cluster, "admin", directory), "Table public.damaged is damaged");
+            cluster.executeSql("DROP TABLE damaged, intact");
+
+            assertFailure(runCommand("restore", cluster, "admin", directory), "[public.damaged]");
+            assertThat(cluster.queryRows("SELECT count(*), to_regclass('damaged') IS NULL FROM intact"))
+                    .containsExactly("100|t");
+        }
+    }
+
+    @Test
+    void restoresWideRowsAndNamesATableWithARowThatNoMessageCanHold() throws Exception {
+        try (TestCluster cluster = startCluster("256m", "--worker-memory", "3g")) {
+            cluster.executeSql(
+                    "CREATE TABLE sizes AS SELECT 35000000 AS length",
+                    "CREATE TABLE wide WITH (shards = 1) AS SELECT %s FROM sizes"
+                            .formatted(listColumns("repeat('x', length)", 2)),
+                    "CREATE TABLE too_wide WITH (shards = 1) AS SELECT %s FROM sizes"
+                            .formatted(listColumns("repeat('x', length)", 8)));
+
+            assertFailure(runCommand("backup", cluster, "admin", directory), "public.too_wide cannot be restored");
+            cluster.executeSql("DROP TABLE wide, too_wide, sizes");
+
+            assertFailure(runCommand("restore", cluster, "admin", directory), "[public.too_wide]");
+            assertThat(cluster.queryRows("SELECT length(c0), c0 = c1 FROM wide"))
+                    .containsExactly("35000000|t");
+        }
+    }
+
+    @Test
+    void restoresTeamSettingsAsFarAsTheWorkersAllow() throws Exception {
+        try (TestCluster source = startCluster("256m", "--worker-threads", 64)) {
+            source.executeSql(
+                    "CREATE TEAM finance WITH (thread_limit = 40)", "CREATE TEAM audit WITH (thread_limit = 5)");
+            runCommand("backup", source, "admin", directory).requireSuccess();
+        }
+        try (TestCluster target = startCluster("256m", "--worker-threads", 32)) {
+            target.executeSql("CREATE TEAM audit WITH (storage_limit = '1MB')");
+
+            assertThat(runCommand("restore", target, "admin", directory).requireSuccess())
+                    .contains("thread_limit of team finance from 40 to 32");
+
+            assertThat(target.queryRows("""
+                    SELECT team, thread_limit, storage_limit_bytes IS NULL FROM gangway.teams
+                    WHERE team IN ('audit', 'finance') ORDER BY team""")).containsExactly("audit|5|t", "finance|32|t");
+        }
+    }
+
+    /** The statistics of 40,000 columns exceed the commit limit of a manager with 256 MiB. */
+    @Test
+    void restoresMoreColumnsThanOneCommitCanFill() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql("CREATE SCHEMA wide");
+            for (int index = 0; index < 25; index++) {
+                cluster.executeSql("CREATE TABLE wide.t%s WITH (shards = 1) AS SELECT %s"
+                        .formatted(index, listColumns(String.valueOf(index), 1600)));
+            }
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP SCHEMA wide CASCADE");
+
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+
+            assertThat(cluster.queryRows("SELECT t1.c0, t24.c1599 FROM wide.t1, wide.t24"))
+                    .containsExactly("1|24");
+        }
+    }
+
+    @Test
+    void savesAndRestoresAManifestThatExceedsTheMemoryOfAQuery() throws Exception {
+        try (TestCluster cluster = startCluster("2g")) {
+            cluster.executeSql("CREATE TABLE base AS SELECT 7 AS n", "CREATE VIEW v0 AS TABLE base");
+            for (int index = 1; index <= 50; index++) {
+                cluster.executeSql(
+                        "CREATE VIEW v%s AS TABLE v%s".formatted(index, index - 1),
+                        "COMMENT ON VIEW v%s IS '%s'".formatted(index, "x".repeat(1 << 20)));
+            }
+            // The oldest view now depends on the newest.
+            cluster.executeSql("CREATE VIEW newest AS TABLE base", "CREATE OR REPLACE VIEW v0 AS TABLE newest");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP TABLE base CASCADE");
+
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+
+            assertThat(cluster.queryRows("TABLE v50")).containsExactly("7");
+            assertThat(cluster.queryRows("SELECT length(obj_description('v50'::regclass))"))
+                    .containsExactly("1048576");
+        }
+    }
+
+    private static TestCluster startCluster(String managerHeap, Object... options) throws Exception {
+        return TestCluster.startWithEnvironment(
+                Map.of(
+                        "GANGWAY_MANAGER_JAVA_OPTIONS",
+                        "-Xms64m -Xmx" + managerHeap,
+                        "GANGWAY_COORDINATOR_JAVA_OPTIONS",
+                        "-Xms64m -Xmx2g"),
+                ObjectArrays.concat(
+                        new Object[] {"--managers=1", "--coordinators=1", "--workers=1"}, options, Object.class));
+    }
+
+    private static String listColumns(String expression, int columnCount) {
+        return IntStream.range(0, columnCount)
+                .mapToObj(index -> expression + " AS c" + index)
+                .collect(joining(", "));
+    }
+
+    private static void assertFailure(GangwayCommand.Result result, String message) {
+        assertThat(result.output()).contains(message).doesNotContain("\tat ");
+        assertThat(result.exitStatus()).isEqualTo(1);
+    }
+}
