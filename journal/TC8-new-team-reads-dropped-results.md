@@ -20,14 +20,12 @@ and joinable submissions. Doing so at the creation also covers teams that 0.4.0 
 named users stay, because forgetting one would let a retry write twice. `pg_stat_activity` shows a former member's
 session only to administrators.
 
-`restore --table` had the same mistake: it accepted a dropped owner, whose table a later team would own. It now fails with
-42704, as its manual says.
+The first version of that check used the session's current role, and so hid a session after a rolled-back `SET ROLE`.
 
 ## Test
 
 `ConcurrentCatalogChangeTest.newTeamSeesNothingOfADroppedTeamOfItsName` and
 `requestIdsEndWithAnImplicitUsersTeamButStayWithANamedUser` fail without the fix.
-So does `restoresNoTableForADroppedOwner`.
 
 ## Cost
 

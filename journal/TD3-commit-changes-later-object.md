@@ -16,9 +16,9 @@ committing user did.
 
 ## Fix
 
-The preconditions of [TC3](TC3-user-change-undoes-revocation.md). A schema must keep its owner, the user its id, and
-each named team its `creationVersion`. A schema that its own owner has recreated causes no conflict: the outcome is that
-of a serial order.
+The preconditions of [TC3](TC3-user-change-undoes-revocation.md). The user must keep its id, each named team its
+`creationVersion`, and a schema its `creationVersion` and owner. The first fix compared only a schema's owner, which was
+not enough: see [VA1](VA1-later-schema-of-same-owner.md).
 
 ## Test
 

@@ -16,7 +16,7 @@ A view names its tables, but refers to columns by id. The commit checked only th
 ## Fix
 
 The preconditions of [TC3](TC3-user-change-undoes-revocation.md). Each relation that a new or changed view reads must
-keep its id and definition.
+keep its id and name. A table must keep its columns and their types, and a view its definition.
 
 ## Test
 
@@ -24,4 +24,4 @@ keep its id and definition.
 
 ## Cost
 
-An open `CREATE VIEW` gets 40001 after any `ALTER TABLE` that changes the definition of a table that it reads.
+An open `CREATE VIEW` gets 40001 after a table that it reads is renamed, or any of its columns is dropped or retyped.

@@ -14,8 +14,8 @@ Only the statement looked for views that read the column.
 
 ## Fix
 
-The fix of [TD4](TD4-view-reads-other-column.md) covers one order. For the other, a change of a table's columns requires
-that no view on the table is new or changed. Adding a column counts, because a type change starts by adding one, and
+The fix of [TD4](TD4-view-reads-other-column.md) covers one order. For the other, the drop or type change of a column
+requires that no view on the table is new or changed. The interim column of a type change counts, because the statement
 sees a newer catalog once it has converted the rows.
 
 ## Test
@@ -24,5 +24,4 @@ sees a newer catalog once it has converted the rows.
 
 ## Cost
 
-An open `ADD COLUMN`, `DROP COLUMN` or type change gets 40001 after a new view on its table, even one that reads other
-columns.
+An open `DROP COLUMN` or type change gets 40001 after a new view on its table, even one that reads other columns.

@@ -59,7 +59,11 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
             lee | DROP SCHEMA #empty | DROP SCHEMA #empty; CREATE SCHEMA #empty AUTHORIZATION #sales
             lee | CREATE TABLE #empty.t (id int) | DROP SCHEMA #empty; CREATE SCHEMA #empty AUTHORIZATION #sales
             admin | CREATE TABLE #s.new (id int) | ALTER DEFAULT PRIVILEGES IN SCHEMA #s REVOKE SELECT ON TABLES FROM #sales
+            admin | ALTER SCHEMA #s OWNER TO #ops | ALTER SCHEMA #s RENAME TO #old; CREATE SCHEMA #s
+            admin | REVOKE USAGE ON SCHEMA #empty FROM #hr | DROP SCHEMA #empty; CREATE SCHEMA #empty AUTHORIZATION #ops
             # Views
+            admin | CREATE VIEW #s.v AS SELECT debit FROM #s.t | ALTER TABLE #s.t ALTER debit TYPE bigint
+            admin | CREATE VIEW #s.v AS SELECT debit FROM #s.t | ALTER TABLE #s.t RENAME TO u; CREATE TABLE #s.t (LIKE #s.u)
             admin | ALTER VIEW #s.a RENAME TO c | CREATE OR REPLACE VIEW #s.a AS SELECT 1 AS id WHERE false
             admin | ALTER VIEW #s.a RENAME COLUMN id TO c | CREATE OR REPLACE VIEW #s.a AS SELECT 1 AS id WHERE false
             admin | CREATE VIEW #s.v AS SELECT debit FROM #s.t | CREATE TABLE #s.u AS TABLE #s.t; DROP TABLE #s.t; ALTER TABLE #s.u RENAME TO t
@@ -101,6 +105,9 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
             admin | CREATE VIEW #s.v AS TABLE #s.t | CREATE VIEW #s.w AS TABLE #s.t; INSERT INTO #s.t VALUES (2)
             admin | CREATE VIEW #s.v AS TABLE #s.a | CREATE VIEW #s.w AS TABLE #s.a; GRANT SELECT ON #s.a TO #hr
             admin | ALTER TABLE #s.t RENAME TO u | CREATE VIEW #s.v AS TABLE #s.t
+            admin | ALTER TABLE #s.t ADD COLUMN note text | CREATE VIEW #s.v AS TABLE #s.t
+            admin | CREATE VIEW #s.v AS TABLE #s.t | ALTER TABLE #s.t ADD COLUMN note text
+            admin | ALTER SCHEMA #s RENAME TO #old; CREATE SCHEMA #s; GRANT ALL ON SCHEMA #s, #old TO #hr | CREATE TEAM #other
             admin | DROP VIEW #s.over_a | ALTER VIEW #s.a RENAME TO c
             admin | CREATE USER #new; GRANT SELECT ON #s.t TO #new; DROP TEAM #interns; CREATE TEAM #interns; GRANT #interns TO #new | CREATE TEAM #other
             lee | INSERT INTO #s.t SELECT * FROM #s.t | REVOKE DELETE ON #s.t FROM #ops; REVOKE #hr FROM #lee
@@ -156,6 +163,8 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             REVOKE SELECT ON #s.t FROM #ops | DROP TABLE #s.t
+            CREATE SCHEMA #vault | ALTER TABLE #s.t SET SCHEMA #vault
+            ALTER TABLE #s.t SET SCHEMA #empty | ALTER SCHEMA #empty OWNER TO #sales; DROP SCHEMA #empty CASCADE
             SELECT 1 | REVOKE SELECT ON #s.t FROM #ops; DROP TABLE #s.t
             REVOKE USAGE ON SCHEMA #s FROM #ops | ALTER SCHEMA #s RENAME TO #renamed
             ALTER SCHEMA #s RENAME TO #renamed | REVOKE USAGE ON SCHEMA #renamed FROM #ops
@@ -175,7 +184,8 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
         client.execute(expandNames("CREATE TABLE #s.late (id int)"));
         try (SqlClient session = connectAs("lee")) {
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
-            client.execute(expandNames("DROP TABLE #s.t; GRANT ALL ON #s.late TO #ops"));
+            client.execute(expandNames(
+                    "ALTER TABLE #s.t SET SCHEMA #empty; DROP TABLE #empty.t; GRANT ALL ON #s.late TO #ops"));
 
             session.execute(expandNames("INSERT INTO #s.late SELECT debit FROM #s.t"));
             session.assertRows(expandNames("TABLE #s.late"), "10");
@@ -235,6 +245,17 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
         client.execute(expandNames("DROP TABLE #s.lost; DROP TEAM #interns"));
 
         client.assertError("42704", restoreSql);
+    }
+
+    @Test
+    void showsASessionToItsLatestTeamAfterARolledBackRole() throws SQLException {
+        client.execute(expandNames("CREATE USER #ana TEAM #hr"));
+        try (SqlClient session = connectAs("lee");
+                SqlClient member = connectAs("ana")) {
+            session.execute("BEGIN", expandNames("SET ROLE #hr"), "ROLLBACK");
+
+            member.assertRows(expandNames("SELECT count(*) FROM pg_stat_activity WHERE usename = '#lee'"), "1");
+        }
     }
 
     private String insertWithRequestId(String user) throws SQLException {

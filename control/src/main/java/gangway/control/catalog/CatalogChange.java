@@ -1,6 +1,8 @@
 package gangway.control.catalog;
 
 import gangway.columnar.ColumnStatistics;
+import gangway.columnar.DataType;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
@@ -48,12 +50,16 @@ public sealed interface CatalogChange {
     /** {@code team} may create schemas, and no team is named {@code schema}. */
     record RequireSchemaCreation(String team, String schema) implements Precondition {}
 
-    record RequireSchemaOwner(String name, String owner) implements Precondition {}
+    record RequireSchema(String name, long creationVersion, String owner) implements Precondition {}
 
     record RequireRelationOwner(long relationId, String owner) implements Precondition {}
 
+    /** The table has {@code name}, and at least these columns. */
+    record RequireColumns(long tableId, QualifiedName name, Map<Integer, DataType> typesByColumnId)
+            implements Precondition {}
+
     /** {@code definitionHash} is the result of {@link Catalog#hashDefinition}. */
-    record RequireDefinition(long relationId, long definitionHash) implements Precondition {}
+    record RequireDefinition(long viewId, long definitionHash) implements Precondition {}
 
     /** Each view that depends on the relation has one of {@code definitionHashes}. */
     record RequireDependentViews(long relationId, Set<Long> definitionHashes) implements Precondition {}
@@ -67,9 +73,19 @@ public sealed interface CatalogChange {
             Privilege privilege,
             @Nullable String openSchema) implements PrivilegePrecondition {}
 
-    record CreateSchema(String name, String owner) implements DefinitionChange {}
+    /** {@code setsCreationVersion} is false only in logs of 0.4.0 and earlier. */
+    record CreateSchema(String name, String owner, boolean setsCreationVersion) implements DefinitionChange {
+        public CreateSchema(String name, String owner) {
+            this(name, owner, true);
+        }
+    }
 
-    record RenameSchema(String name, String newName) implements DefinitionChange {}
+    /** {@code setsCreationVersion} is false only in logs of 0.4.0 and earlier. */
+    record RenameSchema(String name, String newName, boolean setsCreationVersion) implements DefinitionChange {
+        public RenameSchema(String name, String newName) {
+            this(name, newName, true);
+        }
+    }
 
     /** Drops an empty schema. */
     record DropSchema(String name) implements DefinitionChange {}

@@ -21,8 +21,10 @@ final class DefinitionEditor {
 
     void applyChange(CatalogChange.DefinitionChange change) {
         switch (change) {
-            case CatalogChange.CreateSchema(String name, String owner) -> addSchema(name, new ObjectAttributes(owner));
-            case CatalogChange.RenameSchema(String name, String newName) -> renameSchema(name, newName);
+            case CatalogChange.CreateSchema create ->
+                addSchema(create.name(), new ObjectAttributes(create.owner()), create.setsCreationVersion());
+            case CatalogChange.RenameSchema rename ->
+                renameSchema(rename.name(), rename.newName(), rename.setsCreationVersion());
             case CatalogChange.DropSchema(String name) -> dropSchema(name);
             case CatalogChange.AlterSchemaAttributes alter ->
                 draft.schemas.put(alter.name(), requireSchema(alter.name()).applyChange(alter.change()));
@@ -63,15 +65,15 @@ final class DefinitionEditor {
         return schema;
     }
 
-    private void addSchema(String name, ObjectAttributes attributes) {
+    private void addSchema(String name, ObjectAttributes attributes, boolean setsCreationVersion) {
         if (draft.schemas.get(name) != null) {
             throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
         }
-        draft.schemas.put(name, attributes);
+        draft.schemas.put(name, setsCreationVersion ? attributes.withCreationVersion(draft.version) : attributes);
     }
 
-    private void renameSchema(String name, String newName) {
-        addSchema(newName, requireSchema(name));
+    private void renameSchema(String name, String newName, boolean setsCreationVersion) {
+        addSchema(newName, requireSchema(name), setsCreationVersion);
         draft.getRelationIdsInSchema(name).forEach((oldName, id) -> {
             QualifiedName movedName = new QualifiedName(newName, oldName.name());
             View view = draft.views.get(id);

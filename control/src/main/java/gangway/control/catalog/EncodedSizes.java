@@ -63,6 +63,8 @@ public final class EncodedSizes {
             case CatalogChange.SetStatistics analysis ->
                 STATISTICS_BYTES * analysis.statistics().size();
             case CatalogChange.ReportFiles report -> SHARD_BYTES * report.getItemCount();
+            case CatalogChange.RequireColumns required ->
+                RECORD_BYTES * required.typesByColumnId().size();
             case CatalogChange.RequireDependentViews required ->
                 (long) Long.BYTES * required.definitionHashes().size();
             default -> 0;

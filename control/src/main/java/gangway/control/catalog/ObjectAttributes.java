@@ -10,13 +10,23 @@ import java.util.TreeMap;
  * The owner, privileges and comments of a schema, table or view.
  *
  * @param comments keyed by column id, or by {@link #WHOLE_OBJECT}
+ * @param creationVersion the catalog version in which a schema got its name, which tells apart the schemas that have had
+ *     it; 0 if that was in 0.4.0 or earlier, and for a relation
  */
 public record ObjectAttributes(
-        String owner, Map<String, Set<Privilege>> privilegesByGrantee, Map<Integer, String> comments) {
+        String owner,
+        Map<String, Set<Privilege>> privilegesByGrantee,
+        Map<Integer, String> comments,
+        long creationVersion) {
     /** The grantee that stands for everyone. */
     public static final String PUBLIC = "public";
 
     public static final int WHOLE_OBJECT = -1;
+
+    public ObjectAttributes(
+            String owner, Map<String, Set<Privilege>> privilegesByGrantee, Map<Integer, String> comments) {
+        this(owner, privilegesByGrantee, comments, 0);
+    }
 
     ObjectAttributes(String owner) {
         this(owner, Map.of(), Map.of());
@@ -43,7 +53,12 @@ public record ObjectAttributes(
                 newComments.compute(comment.columnId(), (_, _) -> comment.text());
         }
         newPrivileges.values().removeIf(Set::isEmpty);
-        return new ObjectAttributes(newOwner, ImmutableMap.copyOf(newPrivileges), ImmutableMap.copyOf(newComments));
+        return new ObjectAttributes(
+                newOwner, ImmutableMap.copyOf(newPrivileges), ImmutableMap.copyOf(newComments), creationVersion);
+    }
+
+    ObjectAttributes withCreationVersion(long version) {
+        return new ObjectAttributes(owner, privilegesByGrantee, comments, version);
     }
 
     boolean namesRole(String role) {

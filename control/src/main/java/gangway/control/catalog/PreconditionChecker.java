@@ -1,8 +1,11 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +42,11 @@ final class PreconditionChecker {
                     throw WriteValidator.createConflict("loss of the privilege to create schema " + schema);
                 }
             }
-            case CatalogChange.RequireSchemaOwner(String name, String owner) -> {
+            case CatalogChange.RequireSchema(String name, long creationVersion, String owner) -> {
                 ObjectAttributes schema = draft.schemas.get(name);
-                if (schema == null || !schema.owner().equals(owner)) {
+                if (schema == null
+                        || schema.creationVersion() != creationVersion
+                        || !schema.owner().equals(owner)) {
                     throw WriteValidator.createConflict("drop, renaming or change of owner of schema " + name);
                 }
             }
@@ -50,9 +55,15 @@ final class PreconditionChecker {
                     throw WriteValidator.createConflict("change of owner of " + getName(relationId));
                 }
             }
-            case CatalogChange.RequireDefinition(long relationId, long definitionHash) -> {
-                QualifiedName name = getName(relationId);
-                if (hashDefinition(relationId) != definitionHash) {
+            case CatalogChange.RequireColumns required -> {
+                TableDefinition table = draft.requireTable(required.tableId()).definition();
+                if (!table.name().equals(required.name()) || !table.hasColumnTypes(required.typesByColumnId())) {
+                    throw WriteValidator.createConflict("change of the definition of " + required.name());
+                }
+            }
+            case CatalogChange.RequireDefinition(long viewId, long definitionHash) -> {
+                QualifiedName name = getName(viewId);
+                if (hashDefinition(viewId) != definitionHash) {
                     throw WriteValidator.createConflict("change of the definition of " + name);
                 }
             }
@@ -110,15 +121,9 @@ final class PreconditionChecker {
         return view != null ? view.attributes() : draft.requireTable(relationId).attributes();
     }
 
-    long hashDefinition(long relationId) {
-        View view = draft.views.get(relationId);
-        return view != null
-                ? hashView(view.definition())
-                : draft.requireTable(relationId).definition().schemaVersion();
-    }
-
     /** Identifies dependencies by id, so that renaming one leaves the hash unchanged. The hash is part of the log format. */
-    private long hashView(ViewDefinition view) {
+    long hashDefinition(long viewId) {
+        ViewDefinition view = requireNonNull(draft.views.get(viewId)).definition();
         Hasher hasher = Hashing.murmur3_128().newHasher().putLong(view.id());
         putText(hasher, view.name().schema());
         putText(hasher, view.name().name());

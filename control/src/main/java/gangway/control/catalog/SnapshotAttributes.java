@@ -1,24 +1,38 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import gangway.plan.catalog.QualifiedName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest owners and privileges of the schemas and relations of one catalog version. It follows renamed schemas, and
- * keeps the last attributes of dropped objects, which no later version has. Thread-safe.
+ * The latest owners and privileges of the schemas and relations of one catalog version. It follows renamed schemas and
+ * moved relations, and keeps the last attributes of dropped objects, which no later version has. Thread-safe.
  */
 public final class SnapshotAttributes {
+    /** The latest state of a schema. */
+    public record Schema(String name, ObjectAttributes attributes) {}
+
+    /** A schema's identity across its changes. */
+    private static final class SchemaHolder {
+        Schema schema;
+
+        SchemaHolder(String name, ObjectAttributes attributes) {
+            schema = new Schema(name, attributes);
+        }
+    }
+
     private final Catalog snapshot;
     private final Map<Long, ObjectAttributes> changedRelations = new HashMap<>();
+    private final Map<Long, SchemaHolder> schemasByAlteredRelationId = new HashMap<>();
 
-    /** Keyed by the name in the snapshot. */
-    private final Map<String, ObjectAttributes> changedSchemas = new HashMap<>();
+    /** These two have only the schemas that a later commit has named. */
+    private final Map<String, SchemaHolder> schemasBySnapshotName = new HashMap<>();
 
-    /** For each name that has changed its meaning, the name of its schema in the snapshot, if that has the schema. */
-    private final Map<String, Optional<String>> snapshotNamesByCurrentName = new HashMap<>();
+    private final Map<String, SchemaHolder> schemasByCurrentName = new HashMap<>();
 
     public SnapshotAttributes(Catalog snapshot) {
         this.snapshot = snapshot;
@@ -34,19 +48,23 @@ public final class SnapshotAttributes {
                         changedRelations.put(relationId, attributes.applyChange(attributeChange));
                     }
                 }
+                case CatalogChange.AlterTable alter ->
+                    recordName(alter.definition().id(), alter.definition().name());
+                case CatalogChange.AlterView alter ->
+                    recordName(alter.definition().id(), alter.definition().name());
+                case CatalogChange.CreateSchema create ->
+                    schemasByCurrentName.put(
+                            create.name(), new SchemaHolder(create.name(), new ObjectAttributes(create.owner())));
                 case CatalogChange.AlterSchemaAttributes(String name, AttributeChange attributeChange) -> {
-                    String snapshotName = findSnapshotName(name).orElse(null);
-                    ObjectAttributes attributes = snapshotName == null ? null : findSchemaAttributes(snapshotName);
-                    if (attributes != null) {
-                        changedSchemas.put(snapshotName, attributes.applyChange(attributeChange));
-                    }
+                    SchemaHolder holder = getHolder(name);
+                    holder.schema = new Schema(name, holder.schema.attributes().applyChange(attributeChange));
                 }
-                case CatalogChange.RenameSchema(String name, String newName) -> {
-                    Optional<String> snapshotName = findSnapshotName(name);
-                    removeName(name);
-                    snapshotName.ifPresent(_ -> snapshotNamesByCurrentName.put(newName, snapshotName));
+                case CatalogChange.RenameSchema rename -> {
+                    SchemaHolder holder = removeHolder(rename.name());
+                    holder.schema = new Schema(rename.newName(), holder.schema.attributes());
+                    schemasByCurrentName.put(rename.newName(), holder);
                 }
-                case CatalogChange.DropSchema(String name) -> removeName(name);
+                case CatalogChange.DropSchema(String name) -> removeHolder(name);
                 default -> {}
             }
         }
@@ -61,20 +79,35 @@ public final class SnapshotAttributes {
 
     /** Returns null if the snapshot has no schema named {@code snapshotName}. */
     public synchronized @Nullable ObjectAttributes findSchemaAttributes(String snapshotName) {
-        ObjectAttributes changed = changedSchemas.get(snapshotName);
-        return changed != null ? changed : snapshot.schemas().get(snapshotName);
+        SchemaHolder holder = schemasBySnapshotName.get(snapshotName);
+        return holder != null ? holder.schema.attributes() : snapshot.schemas().get(snapshotName);
     }
 
-    private Optional<String> findSnapshotName(String currentName) {
-        return snapshotNamesByCurrentName.getOrDefault(
-                currentName, Optional.of(currentName).filter(snapshot::hasSchema));
+    /** Returns the latest schema of a relation, or null if the relation cannot have moved. */
+    public synchronized @Nullable Schema findLatestSchema(long relationId) {
+        SchemaHolder holder = schemasByAlteredRelationId.get(relationId);
+        return holder == null ? null : holder.schema;
     }
 
-    private void removeName(String currentName) {
-        if (snapshot.hasSchema(currentName)) {
-            snapshotNamesByCurrentName.put(currentName, Optional.empty());
-        } else {
-            snapshotNamesByCurrentName.remove(currentName);
+    private void recordName(long relationId, QualifiedName name) {
+        if (snapshot.hasRelation(relationId)) {
+            schemasByAlteredRelationId.put(relationId, getHolder(name.schema()));
         }
+    }
+
+    /** The schema exists, because the change that names it has been committed. */
+    private SchemaHolder getHolder(String currentName) {
+        return schemasByCurrentName.computeIfAbsent(currentName, name -> {
+            SchemaHolder holder =
+                    new SchemaHolder(name, requireNonNull(snapshot.schemas().get(name)));
+            schemasBySnapshotName.put(name, holder);
+            return holder;
+        });
+    }
+
+    private SchemaHolder removeHolder(String currentName) {
+        SchemaHolder holder = getHolder(currentName);
+        schemasByCurrentName.remove(currentName);
+        return holder;
     }
 }

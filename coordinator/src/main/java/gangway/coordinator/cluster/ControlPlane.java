@@ -280,7 +280,7 @@ public final class ControlPlane {
                 SqlError error = completed.error();
                 Catalog catalogAtRequest = catalog;
                 SnapshotPin pin = pinsByRequestId.get(completed.requestId());
-                if (pin != null) {
+                if (pin != null && error == null) {
                     pin.startTracking(catalogAtRequest);
                 }
                 completions.add(

@@ -38,9 +38,14 @@ public record AccessControl(
             return privilege == Privilege.SELECT;
         }
         String schema = relation.name().schema();
+        SnapshotAttributes.Schema latestSchema = snapshotAttributes == null
+                ? null
+                : snapshotAttributes.findLatestSchema(
+                        requireNonNull(catalog.relationIds().get(relation.name())));
+        boolean isOpen = isOpenSchema(latestSchema == null ? schema : latestSchema.name());
         return hasSchemaPrivilege(schema, Privilege.USAGE)
-                && (isGranted(getAttributes(relation), privilege)
-                        || (privilege == Privilege.SELECT && isOpenSchema(schema)));
+                && (latestSchema == null || isOpen || isGranted(latestSchema.attributes(), Privilege.USAGE))
+                && (isGranted(getAttributes(relation), privilege) || (privilege == Privilege.SELECT && isOpen));
     }
 
     /** Returns whether the table exists, and this identity may read it without a view. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -25,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -72,17 +70,17 @@ public final class Preconditions {
     /** The switch has no default, so that a new kind of change does not compile until its conditions are stated. */
     Preconditions addChange(CatalogChange change) {
         switch (change) {
-            case CatalogChange.CreateSchema(String name, String owner) -> {
-                requireSchemaCreation(name);
-                requireTeam(owner);
+            case CatalogChange.CreateSchema create -> {
+                requireSchemaCreation(create.name());
+                requireTeam(create.owner());
             }
-            case CatalogChange.RenameSchema(String name, String newName) -> {
-                requireSchemaOwner(name);
-                requireSchemaCreation(newName);
+            case CatalogChange.RenameSchema rename -> {
+                requireSchema(rename.name());
+                requireSchemaCreation(rename.newName());
             }
-            case CatalogChange.DropSchema(String name) -> requireSchemaOwner(name);
+            case CatalogChange.DropSchema(String name) -> requireSchema(name);
             case CatalogChange.AlterSchemaAttributes(String name, AttributeChange attributeChange) -> {
-                requireSchemaOwner(name);
+                requireSchema(name);
                 requireNamedTeam(attributeChange);
             }
             case CatalogChange.CreateTable create ->
@@ -90,8 +88,9 @@ public final class Preconditions {
             case CatalogChange.AlterTable(TableDefinition table) -> {
                 TableDefinition old = catalog.getTable(table.id()).definition();
                 requireAlteration(table.id(), old.name(), table.name());
-                // An added column counts, because the conversion of a column starts with one.
-                if (!indexColumnTypes(old).equals(indexColumnTypes(table))) {
+                // The conversion of a column starts with an interim column, and ends on a newer catalog.
+                if (!table.hasColumnTypes(old.getTypesByColumnId())
+                        || table.columns().stream().anyMatch(ColumnDefinition::hasInterimName)) {
                     requireDependentViews(table.id(), old.name());
                 }
             }
@@ -190,9 +189,12 @@ public final class Preconditions {
         }
     }
 
-    private void requireSchemaOwner(String name) {
-        preconditions.add(
-                new CatalogChange.RequireSchemaOwner(name, getSchema(name).owner()));
+    /** Skips a schema that has its name from this transaction. */
+    private void requireSchema(String name) {
+        ObjectAttributes schema = getSchema(name);
+        if (schema.creationVersion() <= committed.version()) {
+            preconditions.add(new CatalogChange.RequireSchema(name, schema.creationVersion(), schema.owner()));
+        }
     }
 
     private void requireCreation(String schema, String owner) {
@@ -213,7 +215,7 @@ public final class Preconditions {
     }
 
     private void requireTargetSchema(String schema) {
-        requireSchemaOwner(schema);
+        requireSchema(schema);
         if (!identity.isAdministrator() && !access.isOpenSchema(schema) && !CatalogView.isTemporarySchema(schema)) {
             preconditions.add(new CatalogChange.RequireSchemaPrivilege(identity.team(), schema, Privilege.CREATE));
         }
@@ -251,9 +253,14 @@ public final class Preconditions {
         }
     }
 
+    /** A table may gain columns, which no view reads. */
     private void requireDefinition(long relationId) {
         if (committed.hasRelation(relationId)) {
-            preconditions.add(new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId)));
+            TableDefinition table = catalog.findTable(relationId);
+            preconditions.add(
+                    table == null
+                            ? new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId))
+                            : new CatalogChange.RequireColumns(relationId, table.name(), table.getTypesByColumnId()));
         }
     }
 
@@ -277,9 +284,5 @@ public final class Preconditions {
         return view != null
                 ? view.definition().name()
                 : catalog.getTable(relationId).definition().name();
-    }
-
-    private static Map<Integer, ?> indexColumnTypes(TableDefinition table) {
-        return Maps.transformValues(Maps.uniqueIndex(table.columns(), ColumnDefinition::id), ColumnDefinition::type);
     }
 }

@@ -131,14 +131,11 @@ public final class SessionState {
                 !services.authenticator().isPasswordRequired());
     }
 
-    /** Returns whether the user still exists and acts for the team of its latest statement. Thread-safe. */
+    /** Returns whether the user still exists and may act for the team of its latest statement. Thread-safe. */
     public boolean isLatestTeamCurrent() {
         try {
             return services.authenticator()
-                    .getIdentity(
-                            services.getControlPlane().getCatalog(),
-                            login,
-                            getSettings().findRole())
+                    .getIdentity(services.getControlPlane().getCatalog(), login, latestIdentity.team())
                     .team()
                     .equals(latestIdentity.team());
         } catch (SqlException _) {

@@ -1,9 +1,12 @@
 package gangway.plan.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.expression.value.ValueErrors;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A stored table.
@@ -72,5 +75,14 @@ public record TableDefinition(
                 }
             }
         }
+    }
+
+    public Map<Integer, DataType> getTypesByColumnId() {
+        return columns.stream().collect(ImmutableMap.toImmutableMap(ColumnDefinition::id, ColumnDefinition::type));
+    }
+
+    /** Returns whether the table has at least the columns of {@code typesByColumnId}, with those types. */
+    public boolean hasColumnTypes(Map<Integer, DataType> typesByColumnId) {
+        return getTypesByColumnId().entrySet().containsAll(typesByColumnId.entrySet());
     }
 }
