@@ -228,6 +228,27 @@ class RequestIdTest extends ClientTestBase {
         otherClient.assertRows("TABLE loaded", "2024-01-01|{2024-02-01}|1");
     }
 
+    @Test
+    void repeatFailsIfItsTemporaryTableWouldHideAnother() throws SQLException {
+        String script = setId + "; BEGIN; CREATE TEMP TABLE report AS SELECT 5 AS n; COMMIT";
+        runScript(client, script);
+
+        runScript(client, script);
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+
+        client.assertRows("TABLE report", "5");
+    }
+
+    @Test
+    void repeatSkipsItsTemporaryTable() throws SQLException {
+        String script =
+                setId + "; BEGIN; CREATE TEMP TABLE batch AS SELECT 5 AS n; INSERT INTO report TABLE batch; COMMIT";
+
+        assertThat(runScript(client, script)).isEqualTo(runScript(otherClient, script));
+
+        client.assertRows("SELECT sum(n) FROM report", "6");
+    }
+
     private void loadAndRename(String day) throws SQLException {
         client.execute(setId, "BEGIN");
         try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO staged VALUES (?, ?, ?)")) {

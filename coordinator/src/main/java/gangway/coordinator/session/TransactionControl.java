@@ -100,6 +100,7 @@ final class TransactionControl {
                 // The snapshot may lack the original's writes, which replace the discarded ones.
                 transaction.discardSnapshot();
             }
+            requestIds.checkSkippedTemporaryNames();
         }
         return isRepeat;
     }

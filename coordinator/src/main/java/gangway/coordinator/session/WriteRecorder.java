@@ -4,9 +4,11 @@ import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.CopyTarget;
 import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.RequestIds;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.DataStatement;
+import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
@@ -58,6 +60,10 @@ final class WriteRecorder {
                         || statement.syntax() instanceof AdministrationStatement.AlterUser
                 ? ThreadLocalRandom.current().nextLong()
                 : requestIds.hashStatement(statement.sql(), parameters);
+        ObjectName temporaryName = findTemporaryName(statement.syntax());
+        if (temporaryName != null) {
+            requestIds.recordTemporaryName(temporaryName.getName());
+        }
         Optional<StatementResult> outcome = transactionControl.retryAsRepeat(() -> {
             if (isRepeat()) {
                 return Optional.empty();
@@ -81,6 +87,20 @@ final class WriteRecorder {
         requestIds.recordParameterTypes(statement.sql(), statement.parameterTypes());
         requestIds.recordStatement(statementHash, ((StatementResult.Command) result).tag());
         return result;
+    }
+
+    /** Returns the name of the temporary relation that {@code syntax} creates, or null if it creates none. */
+    private static @Nullable ObjectName findTemporaryName(@Nullable Statement syntax) {
+        return switch (syntax) {
+            case SchemaStatement.CreateTable create -> selectIfTemporary(create.name(), create.isTemporary());
+            case SchemaStatement.CreateTableAs create -> selectIfTemporary(create.name(), create.isTemporary());
+            case SchemaStatement.CreateView create -> selectIfTemporary(create.name(), create.isTemporary());
+            case null, default -> null;
+        };
+    }
+
+    private static @Nullable ObjectName selectIfTemporary(ObjectName name, boolean isTemporary) {
+        return isTemporary || CatalogView.TEMPORARY_SCHEMA.equals(name.getQualifier()) ? name : null;
     }
 
     /** Adds the data of a {@code COPY} to its hash. Two CRCs give 64 bits at the speed of memory. */

@@ -15,6 +15,8 @@ import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.security.Identity;
+import gangway.plan.catalog.Relation;
+import gangway.sql.syntax.ObjectName;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class RequestIds {
     private final StatementLog log = new StatementLog();
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
     private final Set<String> checkedIds = new HashSet<>();
+    private final Set<String> temporaryNames = new HashSet<>();
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
     private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
 
@@ -148,6 +151,34 @@ public final class RequestIds {
                 parameterValues);
     }
 
+    /** Precedes the creation of a temporary relation. */
+    public void recordTemporaryName(String name) {
+        temporaryNames.add(name);
+    }
+
+    /**
+     * Throws if a temporary relation that a repeat does not create would have hidden a permanent one, which the client's
+     * later statements would then read or change in its place.
+     */
+    public void checkSkippedTemporaryNames() {
+        if (temporaryNames.isEmpty()) {
+            return;
+        }
+        session.synchronizeCatalog();
+        for (String name : temporaryNames) {
+            Relation relation = session.getCatalogView().searchRelation(new ObjectName(List.of(name), 0));
+            if (relation != null
+                    && !CatalogView.isTemporarySchema(relation.name().schema())) {
+                throw new SqlException(createAlreadyCommittedError()
+                        .getError()
+                        .withDetail(
+                                "A repeat does not create the temporary relation \"%s\", so that name would mean %s."
+                                        .formatted(name, relation.name())));
+            }
+        }
+        temporaryNames.clear();
+    }
+
     public void recordParameterTypes(String sql, List<DataType> types) {
         if (!types.isEmpty() && parameterOidsByStatement.size() < MAX_TYPED_STATEMENT_COUNT) {
             parameterOidsByStatement.computeIfAbsent(
@@ -223,6 +254,7 @@ public final class RequestIds {
 
     public void clearStatements() {
         log.clear();
+        temporaryNames.clear();
         parameterOidsByStatement.clear();
         statementCountsBySavepointId.clear();
     }
