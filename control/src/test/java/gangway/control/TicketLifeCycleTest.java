@@ -156,6 +156,7 @@ final class TicketLifeCycleTest {
                 0,
                 false,
                 0,
+                0,
                 0);
     }
 

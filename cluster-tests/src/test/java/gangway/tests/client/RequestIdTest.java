@@ -249,6 +249,35 @@ class RequestIdTest extends ClientTestBase {
         client.assertRows("SELECT sum(n) FROM report", "6");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "SET app.factor = 2 | SELECT n * coalesce(current_setting('app.factor', true)::int, 1) FROM report | 2",
+                "SET DateStyle = 'ISO, DMY' | SELECT extract(month FROM concat(n, '/2/2024')::date) FROM report | 2",
+                "CREATE TEMP TABLE report AS SELECT 2 AS n | SELECT n FROM report | 2",
+                "SET statement_timeout = '1h'; UPDATE report SET n = 2 | SELECT n FROM report | 1"
+            })
+    void readRunsAgainInAnotherContext(String change, String query, String expectedValue) throws SQLException {
+        client.execute(setId);
+        client.assertRows(query, "1");
+
+        otherClient.execute(change, setId);
+
+        otherClient.assertRows(query, expectedValue);
+    }
+
+    @Test
+    void readRunsAgainWithAnotherParameterType() throws SQLException {
+        client.execute("PREPARE divide (int) AS SELECT (n / $1)::float8 FROM report", setId);
+        client.assertRows("EXECUTE divide (2)", "0");
+
+        otherClient.execute("PREPARE divide (numeric) AS SELECT (n / $1)::float8 FROM report", setId);
+
+        otherClient.assertRows("EXECUTE divide (2)", "0.5");
+    }
+
     private void loadAndRename(String day) throws SQLException {
         client.execute(setId, "BEGIN");
         try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO staged VALUES (?, ?, ?)")) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPrivileged whether the statement has an administrator's privileges
  * @param transactionTimeMicros the connection's {@code now()}, or 0 if there is no connection
  * @param statementTimeMicros likewise, its {@code statement_timestamp()}
+ * @param contextHash covers what else decides the result of a connection's read with a request id; otherwise 0
  */
 public record QueryRequest(
         String team,
@@ -42,7 +43,8 @@ public record QueryRequest(
         long userId,
         boolean isPrivileged,
         long transactionTimeMicros,
-        long statementTimeMicros) {
+        long statementTimeMicros,
+        long contextHash) {
     private static final int VALUE_BYTES = 16;
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
@@ -69,6 +71,7 @@ public record QueryRequest(
                 false,
                 0,
                 false,
+                0,
                 0,
                 0);
     }
@@ -107,7 +110,8 @@ public record QueryRequest(
                 userId,
                 isPrivileged,
                 newTransactionTimeMicros,
-                newStatementTimeMicros);
+                newStatementTimeMicros,
+                contextHash);
     }
 
     private QueryRequest copyWith(
@@ -129,7 +133,8 @@ public record QueryRequest(
                 userId,
                 isPrivileged,
                 transactionTimeMicros,
-                statementTimeMicros);
+                statementTimeMicros,
+                contextHash);
     }
 
     public @Nullable RequestKey findRequestKey() {
@@ -137,11 +142,12 @@ public record QueryRequest(
     }
 
     public long hashStatement() {
-        return StatementDigest.hashStatement(
+        long hash = StatementDigest.hashStatement(
                 team,
                 List.of(settings.getOrDefault("search_path", ""), settings.getOrDefault("TimeZone", "")),
                 sql,
                 parameterValues);
+        return contextHash == 0 ? hash : StatementDigest.combineHashes(hash, contextHash);
     }
 
     /** Returns the approximate size of the statement, its parameters and its settings. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -13,6 +14,7 @@ import gangway.columnar.Values;
 import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
+import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
@@ -218,7 +220,17 @@ final class TicketClient {
                 identity.userId(),
                 identity.isAdministrator(),
                 session.getLatestStatement().transactionTimeMicros(),
-                session.getLatestStatement().timeMicros());
+                session.getLatestStatement().timeMicros(),
+                requestId == null || isWrite ? 0 : hashContext(view, types));
+    }
+
+    /** The resolved search path includes the session's temporary schema, if it has one. */
+    private long hashContext(CatalogView view, List<DataType> parameterTypes) {
+        return StatementDigest.hashStatement(
+                "",
+                session.getSettings().listResultSettings(),
+                "",
+                List.of(view.getSearchPath(), Lists.transform(parameterTypes, DataType::getOid)));
     }
 
     /** A read whose ticket has a request id may get an earlier result, so it has one only if it is the first use of the id, outside a block. */

@@ -194,6 +194,19 @@ public final class Settings {
         };
     }
 
+    /** Returns the names and values of the custom settings, and of those that decide how values are parsed and formatted. */
+    public List<String> listResultSettings() {
+        return executionValues.entrySet().stream()
+                .filter(entry -> switch (Setting.findSetting(entry.getKey())) {
+                    case null -> true;
+                    case DATE_STYLE, INTERVAL_STYLE, EXTRA_FLOAT_DIGITS -> true;
+                    default -> false;
+                })
+                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                .sorted()
+                .toList();
+    }
+
     List<String> getSearchPath() {
         return searchPath;
     }
