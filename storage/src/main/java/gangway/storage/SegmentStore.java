@@ -5,6 +5,7 @@ import gangway.columnar.DiskFiles;
 import gangway.columnar.RowIdSet;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -162,6 +163,20 @@ public final class SegmentStore implements AutoCloseable {
                 Files.deleteIfExists(getPath(id));
             }
             closeSegment(id);
+        }
+    }
+
+    /**
+     * Creates the directory again if it was removed, but not its parent. It holds both monitors, so that no segment counts as
+     * durable before the new directory is.
+     */
+    public void restoreDirectory() throws IOException {
+        if (Files.notExists(directory, LinkOption.NOFOLLOW_LINKS)) {
+            synchronized (this) {
+                synchronized (log) {
+                    DiskFiles.syncPath(Files.createDirectory(directory).resolve(".."));
+                }
+            }
         }
     }
 

@@ -71,6 +71,18 @@ class ReplicaMaintenanceTest {
     }
 
     @Test
+    void restoresASegmentDirectoryThatIsRemovedWhileTheWorkerRuns() throws Exception {
+        cluster.waitUntilRepaired();
+        Path directory = cluster.listSegmentFiles("worker-1").getFirst().getParent();
+        Files.move(directory, directory.resolveSibling("removed"));
+        nodes.executeSql(
+                "CREATE TABLE small WITH (shards = 8) DISTRIBUTED BY (id) AS SELECT generate_series(1, 100) AS id");
+
+        cluster.waitUntilRepaired();
+        assertThat(cluster.readSegments("worker-1")).isNotEmpty();
+    }
+
+    @Test
     void answersFromOtherReplicasAfterMappedFilesAreTruncated() throws Exception {
         String sql = "SELECT sum(id), max(note) FROM shipments";
         try (Connection connection = nodes.openConnection(0, "admin")) {

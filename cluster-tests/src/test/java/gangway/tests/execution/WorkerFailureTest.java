@@ -96,6 +96,8 @@ class WorkerFailureTest extends ExecutionTestBase {
         nodes.executeSql("CREATE TABLE invoices (id int) WITH (shards = 8) DISTRIBUTED BY (id)");
         Path directory = cluster.listSegmentFiles("worker-2").getFirst().getParent();
         Path movedDirectory = Files.move(directory, directory.resolveSibling("unmounted"));
+        // The worker would create a missing directory again.
+        Files.createFile(directory);
         try {
             nodes.executeSql("INSERT INTO invoices SELECT generate_series(1, 100000)");
             assertThat(nodes.queryRows("SELECT DISTINCT worker FROM gangway.shards WHERE state <> 'in_sync'"))
@@ -103,6 +105,7 @@ class WorkerFailureTest extends ExecutionTestBase {
             assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM invoices"))
                     .containsExactly("100000|5000050000");
         } finally {
+            Files.delete(directory);
             Files.move(movedDirectory, directory);
         }
     }

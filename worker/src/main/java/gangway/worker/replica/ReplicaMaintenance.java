@@ -89,6 +89,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
             StorageReconciler.Result result = null;
             try {
                 unreachableSources.clear();
+                if (!manifest.copies().isEmpty()) {
+                    restoreDirectory();
+                }
                 verifyFiles(manifest);
                 result = reconciler.reconcileFiles(manifest);
                 store.reclaimSpace();
@@ -108,6 +111,15 @@ public final class ReplicaMaintenance implements AutoCloseable {
     public void close() {
         reconciliationThread.shutdownNow();
         repairThreads.shutdown();
+    }
+
+    /** After a failure the copies fail too, which the managers must learn. */
+    private void restoreDirectory() {
+        try {
+            store.restoreDirectory();
+        } catch (IOException exception) {
+            LOG.warn("Could not create the segment directory again: {}", exception.toString());
+        }
     }
 
     /** Verifies the suspect files, those that are about to be reported as stored, and the next few of all others. */
