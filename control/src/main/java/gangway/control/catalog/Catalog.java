@@ -105,14 +105,14 @@ public record Catalog(
         return InitialPlacement.planCreation(this, definition, owner);
     }
 
-    /** Returns the relations of this version with the teams, users and workers of {@code current}. */
+    /** Returns the relations of this version with the replicas, teams, users and workers of {@code current}. */
     public Catalog withMembership(Catalog current) {
         return new Catalog(
                 version,
                 schemas,
                 relationIds,
                 tables,
-                groups,
+                new SnapshotPlacement(this, current).resolveGroups(),
                 views,
                 current.teams,
                 current.users,
@@ -167,7 +167,17 @@ public record Catalog(
                 && liveWorkers.length >= DurabilityRule.MIN_DURABLE_COUNT
                 && liveWorkers.length < workers.size()
                 && IntStream.range(0, table.definition().getShardCount())
-                        .anyMatch(shard -> getReadableReplicas(tableId, shard).length == 1);
+                        .anyMatch(shard -> lacksRedundancy(table, shard));
+    }
+
+    private boolean lacksRedundancy(Table table, int shard) {
+        List<Worker> readable = Arrays.stream(getReadableReplicas(table.getId(), shard))
+                .mapToObj(this::getWorker)
+                .toList();
+        List<Worker> all = getPlacement(table).get(shard).assignments().stream()
+                .map(replica -> getWorker(replica.workerIndex()))
+                .toList();
+        return readable.size() == 1 || (!readable.isEmpty() && !DurabilityRule.isRedundant(readable, all));
     }
 
     /** Builds the view of one shard, in time that follows the table's write count. */
