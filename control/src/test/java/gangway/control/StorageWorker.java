@@ -32,6 +32,7 @@ final class StorageWorker implements FileStore {
 
     int maxListedFileCount;
     boolean dropsReports;
+    boolean isDiskFull;
 
     private final ControlFixture fixture;
     private final String name;
@@ -41,10 +42,14 @@ final class StorageWorker implements FileStore {
     private StorageManifest pendingManifest;
 
     StorageWorker(ControlFixture fixture, String name) {
+        this(fixture, name, name);
+    }
+
+    StorageWorker(ControlFixture fixture, String name, String host) {
         this.fixture = fixture;
         this.name = name;
         controller = new WorkerController(
-                new WorkerIdentity(name, fixture.getNowMillis(), name, name, 64, 1), 0, List.of("manager"));
+                new WorkerIdentity(name, fixture.getNowMillis(), name, host, 64, 1), 0, List.of("manager"));
     }
 
     void onMessage(WorkerMessage message) {
@@ -76,7 +81,7 @@ final class StorageWorker implements FileStore {
     @Override
     public boolean copyFile(FileId file, String sourceAddress) {
         StorageWorker source = fixture.storageWorkers.get(sourceAddress);
-        return source != null && source.hasFile(file) && files.add(file);
+        return !isDiskFull && source != null && source.hasFile(file) && files.add(file);
     }
 
     @Override

@@ -70,6 +70,7 @@ final class SyntheticWorker {
                         manifest.workerIndex(), manifest.catalogVersion(), storedFiles, List.of(), copies),
                 Set.of(),
                 false,
-                List.of());
+                List.of(),
+                false);
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * their replicas, and move together. A group exists while it has a table.
  */
 public record PlacementGroup(long id, int tableCount, List<ShardPlacement> shards) {
-    private static final long REPLICATED_GROUP_ID = 0;
+    static final long REPLICATED_GROUP_ID = 0;
 
     /** Returns the id of the group that all replicated tables share, or all hashed tables with one shard count. */
     public static long getDefaultId(TableDefinition table) {

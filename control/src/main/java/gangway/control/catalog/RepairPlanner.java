@@ -1,11 +1,13 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,12 +25,25 @@ public final class RepairPlanner {
     private static final int MAX_CHANGES_PER_ROUND = 256;
 
     /**
-     * The dead workers whose replicas may be rebuilt elsewhere.
+     * The workers whose replicas may be rebuilt elsewhere.
      *
      * @param lostWorkers have been dead for longer than a restart takes
      * @param silentWorkers have timed out, which is enough to replace them in a shard that accepts no writes without them
+     * @param stalledWorkers are alive, but have failed to copy files for longer than a restart takes, as with a full disk
      */
-    public record Failures(BitSet lostWorkers, BitSet silentWorkers) {}
+    public record Failures(BitSet lostWorkers, BitSet silentWorkers, BitSet stalledWorkers) {}
+
+    /** One shard of a {@link PlacementGroup}. */
+    public record ShardId(long groupId, int shard) {
+        private static final ShardId REPLICATED = new ShardId(PlacementGroup.REPLICATED_GROUP_ID, 0);
+
+        /** Returns the shard whose replicas {@code repair}, a result of {@link #planRepairs}, may change. */
+        public static ShardId fromRepair(CatalogChange repair) {
+            return repair instanceof CatalogChange.AssignShard move
+                    ? new ShardId(move.groupId(), move.shard())
+                    : REPLICATED;
+        }
+    }
 
     private final Catalog catalog;
     private final Failures failures;
@@ -54,6 +69,7 @@ public final class RepairPlanner {
         catalog.workers().stream()
                 .filter(worker -> worker.isAlive() && worker.isActive())
                 .map(Worker::index)
+                .filter(index -> !failures.stalledWorkers().get(index))
                 .forEach(destinations::add);
         hostCount = countHosts(destinations);
     }
@@ -61,21 +77,22 @@ public final class RepairPlanner {
     /**
      * Returns the next round of changes, which is empty when nothing needs to move or can move.
      *
-     * @param movesLiveReplicas whether the round may also drain and rebalance, by at most one replica of each shard
+     * @param frozenShards are only repaired; a round may also drain or rebalance one replica of each other shard
      */
-    public static List<CatalogChange> planRepairs(Catalog catalog, Failures failures, boolean movesLiveReplicas) {
+    public static List<CatalogChange> planRepairs(Catalog catalog, Failures failures, Set<ShardId> frozenShards) {
         List<CatalogChange> changes = new ArrayList<>();
         List<Integer> members = InitialPlacement.listMembers(catalog.workers());
         int[] recoveringCounts = new int[catalog.workers().size()];
         for (PlacementGroup group : catalog.groups().values()) {
-            group.shards().stream()
-                    .flatMap(shard -> shard.assignments().stream())
-                    .filter(assignment -> !assignment.isComplete())
-                    .forEach(assignment -> recoveringCounts[assignment.workerIndex()]++);
+            for (ShardPlacement shard : group.shards()) {
+                shard.assignments().stream()
+                        .filter(replica -> hasPendingCopies(catalog, shard, replica))
+                        .forEach(replica -> recoveringCounts[replica.workerIndex()]++);
+            }
         }
         for (PlacementGroup group : catalog.groups().values()) {
             if (!group.isReplicated()) {
-                new RepairPlanner(catalog, failures, recoveringCounts, group).planGroup(movesLiveReplicas, changes);
+                new RepairPlanner(catalog, failures, recoveringCounts, group).planGroup(frozenShards, changes);
             } else if (!group.shards().getFirst().getAssignedWorkers().equals(members)) {
                 changes.add(new CatalogChange.AssignShard(group.id(), 0, members));
             }
@@ -84,7 +101,7 @@ public final class RepairPlanner {
         for (Worker worker : Iterables.filter(catalog.workers(), worker -> !worker.isActive())) {
             // Removing a replica is a move. Releases up to 0.4.0 left that of the replicated tables on drained workers.
             boolean isDue = drainRule.findReplicatedGroup(worker.index()) != null
-                    ? movesLiveReplicas
+                    ? !frozenShards.contains(ShardId.REPLICATED)
                     : worker.membership() == Worker.Membership.DRAINING;
             if (isDue && drainRule.canCompleteDrain(worker.index())) {
                 changes.add(new CatalogChange.CompleteDrain(worker.index(), /* includesReplicatedTables= */ true));
@@ -93,16 +110,23 @@ public final class RepairPlanner {
         return List.copyOf(changes.subList(0, Math.min(changes.size(), MAX_CHANGES_PER_ROUND)));
     }
 
-    private void planGroup(boolean movesLiveReplicas, List<CatalogChange> changes) {
+    private void planGroup(Set<ShardId> frozenShards, List<CatalogChange> changes) {
         for (int shardIndex = 0; shardIndex < group.shards().size(); shardIndex++) {
-            List<Integer> current = group.shards().get(shardIndex).getAssignedWorkers();
+            ShardPlacement shard = group.shards().get(shardIndex);
+            List<Integer> current = shard.getAssignedWorkers();
             List<Integer> assigned = new ArrayList<>(current);
             restoreReplicaCount(assigned, failures.lostWorkers(), InitialPlacement.REPLICA_COUNT);
             if (assigned.stream().anyMatch(index -> catalog.getWorker(index).isAlive())) {
                 restoreReplicaCount(assigned, failures.silentWorkers(), DurabilityRule.MIN_DURABLE_COUNT);
+                restoreSecondHost(assigned);
             }
-            if (movesLiveReplicas && assigned.equals(current) && isSettled(shardIndex)) {
-                moveOneReplica(assigned);
+            if (assigned.equals(current)) {
+                replaceStalledReplica(shard, assigned);
+            }
+            if (assigned.equals(current)
+                    && !frozenShards.contains(new ShardId(group.id(), shardIndex))
+                    && canMoveReplica(shard)) {
+                moveOneReplica(assigned, /* onlyDrains= */ !isSettled(shard));
             }
             if (!assigned.equals(current)) {
                 changes.add(new CatalogChange.AssignShard(group.id(), shardIndex, List.copyOf(assigned)));
@@ -115,7 +139,7 @@ public final class RepairPlanner {
         while (assigned.stream().filter(index -> !lostWorkers.get(index)).count() < replicaCount) {
             List<Integer> surviving =
                     assigned.stream().filter(index -> !lostWorkers.get(index)).toList();
-            Integer destination = findDestination(surviving, assigned);
+            Integer destination = findDestination(surviving, assigned, /* skipsThrottled= */ true);
             if (destination == null) {
                 return;
             }
@@ -124,7 +148,52 @@ public final class RepairPlanner {
         }
     }
 
-    private void moveOneReplica(List<Integer> assigned) {
+    /** Replaces a silent worker without which a commit lacks its second host, if another host can take its replica. */
+    private void restoreSecondHost(List<Integer> assigned) {
+        List<Integer> surviving = assigned.stream()
+                .filter(index -> !failures.silentWorkers().get(index))
+                .toList();
+        if (surviving.size() == assigned.size()
+                || DurabilityRule.isRedundant(
+                        Lists.transform(surviving, catalog::getWorker),
+                        Lists.transform(assigned, catalog::getWorker))) {
+            return;
+        }
+        Integer destination = findDestination(surviving, assigned, /* skipsThrottled= */ true);
+        if (destination != null && surviving.stream().map(this::getHost).noneMatch(getHost(destination)::equals)) {
+            removeWorker(assigned, Iterables.find(assigned, index -> !surviving.contains(index)));
+            addWorker(assigned, destination);
+        }
+    }
+
+    /** Cancels the move that brought a stalled replica, if that needs no copy, or else moves the replica elsewhere. */
+    private void replaceStalledReplica(ShardPlacement shard, List<Integer> assigned) {
+        for (Assignment replica : shard.assignments()) {
+            if (replica.isRetiring()
+                    || !failures.stalledWorkers().get(replica.workerIndex())
+                    || !hasPendingCopies(catalog, shard, replica)) {
+                continue;
+            }
+            List<Integer> peers = new ArrayList<>(assigned);
+            peers.remove(Integer.valueOf(replica.workerIndex()));
+            Integer destination = shard.assignments().stream()
+                    .filter(other -> other.isRetiring() && other.isComplete())
+                    .map(Assignment::workerIndex)
+                    .filter(destinations::contains)
+                    .findFirst()
+                    .orElse(null);
+            if (destination == null) {
+                destination = findDestination(peers, assigned, /* skipsThrottled= */ true);
+            }
+            if (destination != null) {
+                removeWorker(assigned, replica.workerIndex());
+                addWorker(assigned, destination);
+                return;
+            }
+        }
+    }
+
+    private void moveOneReplica(List<Integer> assigned, boolean onlyDrains) {
         List<Integer> sources = new ArrayList<>(assigned);
         sources.sort(Comparator.<Integer, Boolean>comparing(
                         index -> catalog.getWorker(index).isActive())
@@ -133,6 +202,9 @@ public final class RepairPlanner {
             List<Integer> remaining = new ArrayList<>(assigned);
             remaining.remove(/* element */ source);
             boolean isDraining = !catalog.getWorker(source).isActive();
+            if (onlyDrains && !isDraining) {
+                return;
+            }
             if (isDraining
                     && catalog.workers().stream()
                             .filter(Worker::isActive)
@@ -140,7 +212,7 @@ public final class RepairPlanner {
                 removeWorker(assigned, source);
                 return;
             }
-            Integer destination = findDestination(remaining, assigned);
+            Integer destination = findDestination(remaining, assigned, /* skipsThrottled= */ isDraining);
             if (destination == null) {
                 continue;
             }
@@ -154,29 +226,61 @@ public final class RepairPlanner {
         }
     }
 
-    /** Returns the least loaded worker, on a further host if there is one; null if there is none or it is throttled. */
-    private @Nullable Integer findDestination(List<Integer> peers, List<Integer> excluded) {
+    /**
+     * Returns the least loaded worker, on a further host if there is one; null if there is none or it is throttled.
+     *
+     * @param skipsThrottled whether a worker with more shards may replace a throttled one
+     */
+    private @Nullable Integer findDestination(List<Integer> peers, List<Integer> excluded, boolean skipsThrottled) {
         Set<String> usedHosts = peers.stream().map(this::getHost).collect(Collectors.toSet());
-        Integer best = null;
-        for (Integer candidate : destinations) {
-            if (excluded.contains(candidate)) {
-                continue;
+        Iterable<Integer> candidates = Iterables.filter(destinations, index -> !excluded.contains(index));
+        Iterable<Integer> onFurtherHosts = Iterables.filter(candidates, index -> !usedHosts.contains(getHost(index)));
+        boolean hasFurtherHost = usedHosts.size() < hostCount && !Iterables.isEmpty(onFurtherHosts);
+        for (Integer candidate : hasFurtherHost ? onFurtherHosts : candidates) {
+            if (recoveringCounts[candidate] < MAX_RECOVERING_REPLICAS_PER_WORKER) {
+                return candidate;
             }
-            if (usedHosts.size() >= hostCount || !usedHosts.contains(getHost(candidate))) {
-                best = candidate;
+            if (!skipsThrottled) {
                 break;
             }
-            best = best == null ? candidate : best;
         }
-        return best != null && recoveringCounts[best] < MAX_RECOVERING_REPLICAS_PER_WORKER ? best : null;
+        return null;
     }
 
-    /** Returns whether no move of the shard is under way, and its replicas on active workers can all be read. */
-    private boolean isSettled(int shardIndex) {
-        return group.shards().get(shardIndex).assignments().stream().allMatch(replica -> {
+    /** Returns whether no move of the shard is under way, and its replicas on active workers have all files. */
+    private boolean isSettled(ShardPlacement shard) {
+        return shard.assignments().stream()
+                .allMatch(replica -> !replica.isRetiring()
+                        && (replica.isComplete()
+                                || !catalog.getWorker(replica.workerIndex()).isActive()));
+    }
+
+    /** Returns whether the shard's assigned active workers are alive and have nothing to copy. */
+    private boolean canMoveReplica(ShardPlacement shard) {
+        return shard.assignments().stream().allMatch(replica -> {
             Worker worker = catalog.getWorker(replica.workerIndex());
-            return !replica.isRetiring() && (!worker.isActive() || (worker.isAlive() && replica.isComplete()));
+            return replica.isRetiring()
+                    || !worker.isActive()
+                    || (worker.isAlive() && !hasPendingCopies(catalog, shard, replica));
         });
+    }
+
+    /** Returns whether {@code replica} is new, or lacks a file that a live replica of {@code shard} has. */
+    private static boolean hasPendingCopies(Catalog catalog, ShardPlacement shard, Assignment replica) {
+        if (replica.isCopying()) {
+            return true;
+        }
+        for (Map.Entry<Long, Set<Long>> missing :
+                replica.missingWriteIdsByTable().entrySet()) {
+            for (Assignment source : shard.assignments()) {
+                if (catalog.getWorker(source.workerIndex()).isAlive()
+                        && missing.getKey() <= source.copiedThroughTableId()
+                        && !source.getMissingWriteIds(missing.getKey()).containsAll(missing.getValue())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void addWorker(List<Integer> assigned, Integer workerIndex) {

@@ -7,6 +7,7 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -43,7 +44,7 @@ public final class RepairWarmUp {
 
         BitSet lostWorkers = new BitSet();
         lostWorkers.set(0);
-        RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers), true)
+        RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet()), Set.of())
                 .forEach(this::applyChange);
         writes.subList(WRITE_COUNT / 2, WRITE_COUNT).forEach(this::applyChange);
         List<FileId> files = LongStream.rangeClosed(1, WRITE_COUNT)

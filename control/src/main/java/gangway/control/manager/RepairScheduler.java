@@ -5,16 +5,26 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.RepairPlanner;
 import gangway.control.catalog.Worker;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link RepairPlanner} in the background whenever its inputs have changed, and proposes its rounds. */
 final class RepairScheduler {
     private static final long REPAIR_INTERVAL_MILLIS = 1_000;
+
+    /** For how long after a move a write whose statement has ended delays the next move of that shard. */
+    private static final long IDLE_WRITE_TIMEOUT_MILLIS = 300_000;
+
+    /** {@code stateIndex} is the index at the first check after the move was proposed. */
+    private record Move(long stateIndex, long timeMillis) {}
 
     /** All that a round depends on. A commit that every replica has stored changes none of it. */
     private record Inputs(
@@ -28,7 +38,7 @@ final class RepairScheduler {
         }
     }
 
-    private record Round(Inputs inputs, boolean movesLiveReplicas, CompletableFuture<List<CatalogChange>> changes) {}
+    private record Round(Inputs inputs, boolean hasFrozenShards, CompletableFuture<List<CatalogChange>> changes) {}
 
     private final ManagerContext context;
     private final Executor executor;
@@ -37,8 +47,10 @@ final class RepairScheduler {
     private @Nullable Inputs balancedInputs;
 
     private long nextRoundAtMillis;
-    /** A state index that includes the latest round of repairs, or {@code Long.MAX_VALUE} until the next check. */
-    private long lastRoundIndex;
+    /** The latest round, until the next check. */
+    private List<CatalogChange> proposedChanges = List.of();
+    /** The latest move of each shard, while a write that began before it may still commit. */
+    private final Map<RepairPlanner.ShardId, Move> movesByShard = new HashMap<>();
 
     RepairScheduler(ManagerContext context, Executor executor) {
         this.context = context;
@@ -49,7 +61,7 @@ final class RepairScheduler {
     List<CatalogChange> pollRepairs(Supplier<RepairPlanner.Failures> failures, long timeMillis) {
         if (runningRound == null && timeMillis >= nextRoundAtMillis) {
             nextRoundAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
-            startRound(failures.get());
+            startRound(failures.get(), timeMillis);
         }
         Round round = runningRound;
         if (round == null || !round.changes().isDone()) {
@@ -60,27 +72,45 @@ final class RepairScheduler {
                 round.inputs().term() == context.leaderTerm ? round.changes().join() : List.of();
         if (!changes.isEmpty()) {
             nextRoundAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
-            lastRoundIndex = Long.MAX_VALUE;
-        } else if (round.movesLiveReplicas()) {
+            proposedChanges = changes;
+        } else if (!round.hasFrozenShards()) {
             balancedInputs = round.inputs();
         }
         return changes;
     }
 
-    private void startRound(RepairPlanner.Failures failures) {
+    private void startRound(RepairPlanner.Failures failures, long timeMillis) {
         Catalog catalog = context.state.getCatalog();
         Inputs inputs = new Inputs(context.leaderTerm, catalog.groups(), catalog.workers(), failures);
         if (balancedInputs != null && balancedInputs.isSame(inputs)) {
             return;
         }
-        // A write commits if it has missed one move of a shard, so a round waits for the writes that span the last.
-        lastRoundIndex = Math.min(lastRoundIndex, context.state.getStateIndex());
-        boolean movesLiveReplicas =
-                context.state.listOpenWriteIds().stream().allMatch(writeId -> writeId > lastRoundIndex);
+        Set<RepairPlanner.ShardId> frozenShards = findFrozenShards(timeMillis);
         runningRound = new Round(
                 inputs,
-                movesLiveReplicas,
+                !frozenShards.isEmpty(),
                 CompletableFuture.supplyAsync(
-                        () -> RepairPlanner.planRepairs(catalog, failures, movesLiveReplicas), executor));
+                        () -> RepairPlanner.planRepairs(catalog, failures, frozenShards), executor));
+    }
+
+    /** A write commits if it has missed one move of a shard, so the next move waits for the writes that span the last. */
+    private Set<RepairPlanner.ShardId> findFrozenShards(long timeMillis) {
+        Move latest = new Move(context.state.getStateIndex(), timeMillis);
+        proposedChanges.forEach(change -> movesByShard.put(RepairPlanner.ShardId.fromRepair(change), latest));
+        proposedChanges = List.of();
+        Set<Long> openWriteIds = Set.copyOf(context.state.listOpenWriteIds());
+        long oldestWriteId = openWriteIds.stream().min(Long::compare).orElse(Long.MAX_VALUE);
+        movesByShard.values().removeIf(move -> move.stateIndex() < oldestWriteId);
+        Predicate<Move> hasTimedOut = move -> timeMillis - move.timeMillis() >= IDLE_WRITE_TIMEOUT_MILLIS;
+        if (movesByShard.values().stream().anyMatch(hasTimedOut)) {
+            long oldestRunningWriteId = context.state.getCatalog().workers().stream()
+                    .flatMapToLong(worker -> Arrays.stream(
+                            context.state.listLiveGrants(worker.index()).grantIndexes()))
+                    .filter(openWriteIds::contains)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            movesByShard.values().removeIf(hasTimedOut.and(move -> move.stateIndex() < oldestRunningWriteId));
+        }
+        return Set.copyOf(movesByShard.keySet());
     }
 }

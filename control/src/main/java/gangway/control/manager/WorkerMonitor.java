@@ -15,7 +15,9 @@ import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.LogHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,6 +32,10 @@ final class WorkerMonitor {
     /** By worker index, on the {@link SilenceClock}. */
     private final List<Long> heardAtMillis = new ArrayList<>();
 
+    /** For each worker whose copies keep failing, the time of the first failure. */
+    private final Map<Integer, Long> copyFailureStartMillis = new HashMap<>();
+
+    private final BitSet stalledWorkers = new BitSet();
     private final RepairScheduler repairs;
     private final RecoveredFiles recoveredFiles;
 
@@ -133,6 +139,7 @@ final class WorkerMonitor {
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);
+            trackCopyFailures(worker.index(), request.hasFailedCopies(), timeMillis);
         }
         if (request != null
                 && (request.hasPendingWork()
@@ -147,6 +154,17 @@ final class WorkerMonitor {
                     0,
                     () -> new WorkerMessage.ManifestReply(
                             heartbeat.identity().bootId(), builder.buildManifest(timeMillis))));
+        }
+    }
+
+    /** Only a request changes the verdict, because a worker sends none while it copies, however long that takes. */
+    private void trackCopyFailures(int workerIndex, boolean hasFailedCopies, long timeMillis) {
+        if (hasFailedCopies) {
+            long startMillis = copyFailureStartMillis.computeIfAbsent(workerIndex, _ -> timeMillis);
+            stalledWorkers.set(workerIndex, timeMillis - startMillis >= REPLACEMENT_TIMEOUT_MILLIS);
+        } else {
+            copyFailureStartMillis.remove(workerIndex);
+            stalledWorkers.clear(workerIndex);
         }
     }
 
@@ -173,7 +191,8 @@ final class WorkerMonitor {
         // If most workers have just become silent, the cluster is starting or partitioned, and moving data would not
         // help.
         boolean isOutage = silentWorkers.cardinality() - lostWorkers.cardinality() > catalog.getLiveWorkers().length;
-        return new RepairPlanner.Failures(lostWorkers, isOutage ? lostWorkers : silentWorkers);
+        return new RepairPlanner.Failures(
+                lostWorkers, isOutage ? lostWorkers : silentWorkers, (BitSet) stalledWorkers.clone());
     }
 
     private void trackNewWorkers(long timeMillis) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasMissingFiles whether the latest manifest had files to copy
  * @param strayFiles some unreferenced files from before a forced recovery, which it keeps until a manifest releases them
  * @param hasComparedFiles whether it has compared all of its files, and has seen the catalog record its losses
+ * @param hasFailedCopies whether its latest copies left a file missing that a live replica has
  */
 public record ManifestRequest(
         long stateIndex,
@@ -24,7 +25,8 @@ public record ManifestRequest(
         boolean needsPins,
         boolean hasMissingFiles,
         List<FileId> strayFiles,
-        boolean hasComparedFiles) {
+        boolean hasComparedFiles,
+        boolean hasFailedCopies) {
 
     /** Returns whether the worker needs a manifest even if nothing has changed. */
     public boolean hasPendingWork() {

@@ -31,6 +31,7 @@ final class ManifestSchedule {
     private boolean hasUnreferencedFiles;
     private boolean hasMissingFiles;
     private boolean hasReportedFiles;
+    private boolean hasFailedCopies;
 
     /** Returns null while a manifest is being applied. */
     @Nullable
@@ -46,7 +47,8 @@ final class ManifestSchedule {
                 hasUnreferencedFiles,
                 hasMissingFiles,
                 strayFiles,
-                /* hasComparedFiles= */ !isComparisonUrgent && pendingTableIds.isEmpty());
+                /* hasComparedFiles= */ !isComparisonUrgent && pendingTableIds.isEmpty(),
+                hasFailedCopies);
     }
 
     /** Returns whether the next request should not wait for the regular heartbeat. */
@@ -83,6 +85,7 @@ final class ManifestSchedule {
         pendingTableIds.addAll(result.pendingTableIds());
         hasUnreferencedFiles = result.hasUnreferencedFiles();
         strayFiles = result.strayFiles();
+        hasFailedCopies = result.hasFailedCopies();
         boolean hasLostFiles = !result.report().lostFiles().isEmpty()
                 && result.report().copies().isEmpty();
         StorageManifest.TableRange range = manifest.comparedRange();

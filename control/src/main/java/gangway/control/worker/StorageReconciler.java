@@ -24,15 +24,18 @@ public final class StorageReconciler {
      *
      * @param pendingTableIds the tables that a later manifest must list
      * @param strayFiles the files that stay until a later manifest releases them
+     * @param hasFailedCopies whether the latest copies that were tried left a file missing that has a source
      */
     public record Result(
             CatalogChange.ReportFiles report,
             Set<Long> pendingTableIds,
             boolean hasUnreferencedFiles,
-            List<FileId> strayFiles) {}
+            List<FileId> strayFiles,
+            boolean hasFailedCopies) {}
 
     private final FileStore store;
     private final FileCollector collector;
+    private boolean hasFailedCopies;
 
     public StorageReconciler(FileStore store, GrantReads grantReads) {
         this.store = store;
@@ -59,9 +62,16 @@ public final class StorageReconciler {
                     .<Runnable>map(missing -> () -> copyFile(missing))
                     .toList());
             manifest.copies().forEach(task -> reportCopies(task, report));
+            hasFailedCopies = manifest.copies().stream()
+                    .flatMap(task -> task.files().stream())
+                    .anyMatch(missing -> !missing.sourceAddresses().isEmpty() && !store.hasFile(missing.file()));
         }
         return new Result(
-                report, pendingTableIds, collector.hasUnreferencedFiles(), collector.selectStrayFiles(manifest));
+                report,
+                pendingTableIds,
+                collector.hasUnreferencedFiles(),
+                collector.selectStrayFiles(manifest),
+                hasFailedCopies);
     }
 
     private List<FileId> findLostFiles(StorageManifest manifest) {

@@ -17,6 +17,7 @@ import gangway.plan.catalog.ViewDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -282,7 +283,8 @@ final class CatalogTest {
     }
 
     private List<CatalogChange> planRepairs(BitSet lostWorkers) {
-        return RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers), true);
+        return RepairPlanner.planRepairs(
+                catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet()), Set.of());
     }
 
     private List<ShardPlacement> getPlacement(long tableId) {

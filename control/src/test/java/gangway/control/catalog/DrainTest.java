@@ -11,6 +11,7 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,11 +119,11 @@ final class DrainTest {
     }
 
     private void runRepairs() {
-        RepairPlanner.Failures failures = new RepairPlanner.Failures(new BitSet(), new BitSet());
+        RepairPlanner.Failures failures = new RepairPlanner.Failures(new BitSet(), new BitSet(), new BitSet());
         for (int round = 0; round < 3; round++) {
-            catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, failures, true));
+            catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, failures, Set.of()));
         }
-        assertThat(RepairPlanner.planRepairs(catalog, failures, true)).isEmpty();
+        assertThat(RepairPlanner.planRepairs(catalog, failures, Set.of())).isEmpty();
     }
 
     private Worker.Membership getMembership(int workerIndex) {

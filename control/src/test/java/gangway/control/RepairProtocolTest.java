@@ -1,0 +1,292 @@
+package gangway.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import gangway.columnar.SqlError;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.Replica;
+import gangway.control.catalog.Shard;
+import gangway.control.catalog.ShardWrite;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WriteFootprint;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Repairs and drains beside full disks, lost files, open writes and snapshots. */
+final class RepairProtocolTest {
+    private static final int SHARD_COUNT = 48;
+    private static final long TABLE_ID = 1;
+    private static final long OTHER_TABLE_ID = 2;
+    private static final long SNAPSHOT_REQUEST_ID = 1_000_000;
+
+    private final ControlFixture fixture = new ControlFixture(0, 0);
+    private ControlFixture.Coordinator coordinator;
+
+    @ParameterizedTest(name = "hasMissedWrite={0}")
+    @ValueSource(booleans = {true, false})
+    void repairsTheReplicasOfADeadWorkerBesideAFullDisk(boolean hasMissedWrite) {
+        startCluster("a", "b", "c", "d", "e", "f");
+        getWorker(0).isDiskFull = true;
+        if (hasMissedWrite) {
+            writeTable(TABLE_ID, false);
+        }
+        fixture.storageWorkers.remove("worker-1");
+        fixture.advanceTime(150_000);
+
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+    }
+
+    @Test
+    void drainsAWorkerBesideAFullDisk() {
+        startCluster("a", "b", "c", "d", "e", "f");
+        getWorker(0).isDiskFull = true;
+        drainWorker(1, 100_000);
+
+        assertThat(getMembership(1)).isEqualTo(Worker.Membership.DRAINED);
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+    }
+
+    @Test
+    void repairsOtherTablesBesideFilesThatNoReplicaHas() {
+        startCluster("a", "b", "c", "d");
+        destroyOtherTable();
+        fixture.storageWorkers.remove("worker-0");
+        fixture.advanceTime(90_000);
+
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+    }
+
+    @Test
+    void drainCopiesOtherTablesBesideFilesThatNoReplicaHas() {
+        startCluster("a", "b", "c", "d");
+        destroyOtherTable();
+        drainWorker(0, 30_000);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINING);
+        coordinator.commitChange(new CatalogChange.DropWorker("worker-0", true));
+        assertThat(getLastError()).isNull();
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+    }
+
+    @Test
+    void restoresTheSecondHostOfAShardBeforeAWriteStopsRetrying() {
+        startCluster("a", "a", "b", "b");
+        fixture.storageWorkers.remove("worker-3");
+        fixture.advanceTime(5_000);
+        assertThat(getCatalog().isAwaitingRepair(TABLE_ID)).isTrue();
+        fixture.advanceTime(12_000);
+
+        assertThat(getCatalog().isAwaitingRepair(TABLE_ID)).isFalse();
+        writeTable(TABLE_ID, false);
+    }
+
+    @Test
+    void keepsTheOnlySecondHostOfAShardDuringARestart() {
+        startCluster("a", "a", "a", "b");
+        fixture.storageWorkers.remove("worker-3");
+        fixture.advanceTime(30_000);
+
+        assertThat(getCatalog().getPlacement(getCatalog().getTable(TABLE_ID)))
+                .allMatch(shard -> shard.getAssignedWorkers().contains(3));
+    }
+
+    @Test
+    void drainsAWorkerBesideAnIdleWriteThatThenCommits() {
+        startCluster("a", "b", "c", "d");
+        long writeId = openWrite();
+        CatalogChange write = storeFiles(TABLE_ID, writeId, false);
+        drainWorker(0, 30_000);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+        commitWrite(write, writeId);
+    }
+
+    @ParameterizedTest(name = "isIdle={0}")
+    @ValueSource(booleans = {true, false})
+    void secondMoveOfAShardWaitsForAnIdleWriteOnlyUntilTheTimeout(boolean isIdle) {
+        startCluster("a", "b", "c", "d", "e");
+        long ticketId = coordinator.submitTicket(ControlFixture.createRequest("a", null, true, false), 1, 1, 1, 1, 1);
+        if (isIdle) {
+            coordinator.releaseTicket(ticketId);
+        }
+        drainWorker(0, 30_000);
+        drainWorker(1, 200_000);
+        assertThat(getMembership(1)).isEqualTo(Worker.Membership.DRAINING);
+        fixture.advanceTime(130_000);
+
+        assertThat(getMembership(1)).isEqualTo(isIdle ? Worker.Membership.DRAINED : Worker.Membership.DRAINING);
+    }
+
+    @Test
+    void snapshotReadsTheNewReplicasAfterAllOfItsWorkersAreDrained() {
+        startCluster("a", "b", "c");
+        Catalog snapshot = getCatalog();
+        writeTable(TABLE_ID, false);
+        replaceAllWorkers();
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
+    }
+
+    @Test
+    void snapshotReadsReplacedFilesOnlyWhereTheyAre() {
+        startCluster("a", "b", "c", "d");
+        Catalog snapshot = pinSnapshot();
+        writeTable(TABLE_ID, true);
+        drainWorker(0, 30_000);
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TS13: repair does not copy files that only a snapshot needs",
+            withExceptions = AssertionError.class)
+    void repairsFilesThatOnlyASnapshotNeeds() {
+        startCluster("a", "b", "c");
+        Catalog snapshot = pinSnapshot();
+        writeTable(TABLE_ID, true);
+        getWorker(0).files.clear();
+        fixture.advanceTime(60_000);
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TS13: a move does not copy files that only a snapshot needs",
+            withExceptions = AssertionError.class)
+    void movesFilesThatOnlyASnapshotNeeds() {
+        startCluster("a", "b", "c");
+        Catalog snapshot = pinSnapshot();
+        writeTable(TABLE_ID, true);
+        replaceAllWorkers();
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 1);
+    }
+
+    private void startCluster(String... hosts) {
+        startWorkers(hosts);
+        coordinator = fixture.startCoordinator("coordinator");
+        coordinator.createTeam("a", TeamOptions.NONE);
+        createTable(TABLE_ID);
+    }
+
+    private void startWorkers(String... hosts) {
+        for (String host : hosts) {
+            String name = "worker-" + getCatalog().workers().size();
+            fixture.storageWorkers.put(name, new StorageWorker(fixture, name, host));
+            fixture.advanceTime(1_000);
+        }
+    }
+
+    private void replaceAllWorkers() {
+        startWorkers("d", "e", "f");
+        for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
+            drainWorker(workerIndex, 60_000);
+        }
+    }
+
+    private void drainWorker(int workerIndex, long durationMillis) {
+        coordinator.commitChange(new CatalogChange.DrainWorker("worker-" + workerIndex));
+        fixture.advanceTime(durationMillis);
+    }
+
+    private Catalog pinSnapshot() {
+        coordinator.performEffects(coordinator.controller.pinSnapshot(SNAPSHOT_REQUEST_ID));
+        return getCatalog();
+    }
+
+    private void createTable(long tableId) {
+        var definition = new TableDefinition(
+                tableId, new QualifiedName("public", "t" + tableId), List.of(), new Distribution.Unkeyed(SHARD_COUNT));
+        coordinator.commitChange(getCatalog().planTableCreation(definition, "a"));
+        writeTable(tableId, false);
+    }
+
+    private void destroyOtherTable() {
+        createTable(OTHER_TABLE_ID);
+        fixture.storageWorkers
+                .values()
+                .forEach(worker -> worker.files.removeIf(file -> file.tableId() == OTHER_TABLE_ID));
+        fixture.advanceTime(20_000);
+    }
+
+    private void writeTable(long tableId, boolean isCompaction) {
+        long writeId = openWrite();
+        commitWrite(storeFiles(tableId, writeId, isCompaction), writeId);
+    }
+
+    private long openWrite() {
+        coordinator.releaseTicket(coordinator.submitTicket(ControlFixture.createRequest("a", null, true, false)));
+        return fixture.manager.getState().listOpenWriteIds().getLast();
+    }
+
+    private CatalogChange storeFiles(long tableId, long writeId, boolean isCompaction) {
+        List<ShardWrite> files = new ArrayList<>();
+        for (Shard shard : getCatalog().listShards(tableId)) {
+            List<Integer> workers = shard.replicas().stream()
+                    .map(Replica::workerIndex)
+                    .filter(index -> getWorker(index) != null && !getWorker(index).isDiskFull)
+                    .toList();
+            workers.forEach(index -> getWorker(index).files.add(new FileId(tableId, files.size(), writeId)));
+            files.add(new ShardWrite(files.size(), 1, 0, 1, workers, Longs.asList(shard.getWriteIds())));
+        }
+        return new CatalogChange.AppendWrite(
+                tableId,
+                0,
+                writeId,
+                isCompaction,
+                files,
+                Map.of(),
+                WriteFootprint.createWithoutDeletions(0, !isCompaction));
+    }
+
+    private void commitWrite(CatalogChange write, long writeId) {
+        coordinator.performEffects(coordinator.controller.commitTransaction(
+                coordinator.controller.allocateId(), List.of(write), List.of(writeId)));
+        assertThat(getLastError()).isNull();
+    }
+
+    /** Checks that each shard has {@code minCount} readable replicas, and that each readable replica has its files. */
+    private void assertReplicaCount(Catalog catalog, long tableId, int minCount) {
+        IntStream.range(0, SHARD_COUNT).forEach(shard -> {
+            int[] replicas = catalog.getReadableReplicas(tableId, shard);
+            assertThat(replicas).as("shard %s", shard).hasSizeGreaterThanOrEqualTo(minCount);
+            for (int workerIndex : replicas) {
+                for (long writeId : catalog.getShard(tableId, shard).getWriteIds()) {
+                    assertThat(getWorker(workerIndex).files).contains(new FileId(tableId, shard, writeId));
+                }
+            }
+        });
+    }
+
+    private SqlError getLastError() {
+        return coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error();
+    }
+
+    private Worker.Membership getMembership(int workerIndex) {
+        return getCatalog().getWorker(workerIndex).membership();
+    }
+
+    private StorageWorker getWorker(int workerIndex) {
+        return fixture.storageWorkers.get("worker-" + workerIndex);
+    }
+
+    private Catalog getCatalog() {
+        return fixture.manager.getState().getCatalog();
+    }
+}
