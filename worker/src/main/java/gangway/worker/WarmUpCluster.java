@@ -101,7 +101,8 @@ final class WarmUpCluster implements AutoCloseable {
                             workerIndex,
                             REGISTRATION_INDEX,
                             null,
-                            HistoryPosition.START));
+                            HistoryPosition.START,
+                            Long.MAX_VALUE));
             endpoint.send(sender, new WorkerMessage.CoordinatorHeartbeat(0));
         }
     }

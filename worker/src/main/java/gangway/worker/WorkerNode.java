@@ -141,13 +141,15 @@ public final class WorkerNode implements AutoCloseable {
         return endpoint.getLocalAddress();
     }
 
-    /** Lets the running queries finish first, for at most {@code --stop-timeout}. */
+    /** Lets the running queries and the open writes finish first, for at most {@code --stop-timeout}. */
     @Override
     public void close() throws IOException {
         queries.announceStop();
         warmUp.close();
         if (stopTimeout.isPositive()) {
-            PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD), stopTimeout);
+            long stateIndex = queries.getStateIndex();
+            PlannedStop.waitUntil(
+                    () -> queries.isIdle(STOP_NOTICE_PERIOD) && !queries.hasOpenWrite(stateIndex), stopTimeout);
         }
         registrationMonitor.close();
         timer.close();

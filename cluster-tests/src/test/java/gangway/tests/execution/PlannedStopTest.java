@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,6 +47,26 @@ class PlannedStopTest extends ExecutionTestBase {
                     .extracting(SQLException::getSQLState)
                     .isEqualTo("57P01");
         }
+    }
+
+    @Test
+    void workerWaitsForAnOpenWriteBeforeItExits() throws Exception {
+        nodes.executeSql("CREATE TABLE charges WITH (shards = 1) AS SELECT 1 AS id");
+        LocalNode worker = nodes.getNode("worker-1");
+        ProcessHandle process = worker.findProcess().orElseThrow();
+        try (Connection connection = nodes.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; UPDATE charges SET id = 2");
+            waitForHeartbeatReplies(worker);
+
+            process.destroy();
+            assertThatExceptionOfType(TimeoutException.class)
+                    .isThrownBy(() -> process.onExit().get(3, TimeUnit.SECONDS));
+            statement.execute("COMMIT");
+        }
+
+        waitUntilAsserted(() -> assertThat(worker.findProcess()).isEmpty());
+        assertThat(nodes.queryRows("SELECT id FROM charges")).containsExactly("2");
     }
 
     @Test
@@ -89,6 +114,16 @@ class PlannedStopTest extends ExecutionTestBase {
                 () -> assertThat(nodes.sendHttp(0, "reports", "GET", "/v1/queries/" + ticketId + "/result", "")
                                 .body())
                         .contains("[[" + ExecutionCluster.ROW_COUNT + ","));
+    }
+
+    /** A worker stores each new log position that a reply brings, so the third change reflects a state after this call. */
+    private void waitForHeartbeatReplies(LocalNode worker) throws Exception {
+        Path path = Path.of(worker.dataDirectory(), "position");
+        for (int count = 0; count < 3; count++) {
+            byte[] bytes = Files.readAllBytes(path);
+            nodes.executeSql("SELECT count(*) FROM charges");
+            waitUntilAsserted(() -> assertThat(Files.readAllBytes(path)).isNotEqualTo(bytes));
+        }
     }
 
     private void stopNodes(String... names) {

@@ -135,7 +135,11 @@ final class WorkerMonitor {
                         worker.index(),
                         worker.registrationIndex(),
                         needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
-                        state.getHistory().getPosition()));
+                        state.getHistory().getPosition(),
+                        state.listOpenWriteIds().stream()
+                                .filter(writeId -> writeId > worker.registrationIndex())
+                                .min(Long::compare)
+                                .orElse(Long.MAX_VALUE)));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);

@@ -8,6 +8,7 @@ public sealed interface WorkerMessage {
      * The leader's reply to the heartbeat of a registered boot.
      *
      * @param liveGrants present if requested, or if the worker's fence is above its {@code rejectIndex}
+     * @param oldestOpenWriteId among the writes that began after the registration, or {@code Long.MAX_VALUE}
      */
     record HeartbeatReply(
             long bootId,
@@ -15,7 +16,8 @@ public sealed interface WorkerMessage {
             int workerIndex,
             long registrationIndex,
             @Nullable LiveGrants liveGrants,
-            HistoryPosition position)
+            HistoryPosition position,
+            long oldestOpenWriteId)
             implements WorkerMessage {}
 
     /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */

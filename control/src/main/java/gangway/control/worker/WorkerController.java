@@ -41,6 +41,8 @@ public final class WorkerController {
     private long nextSyncAtMillis = Long.MIN_VALUE;
 
     private long requestedFence;
+    private long oldestOpenWriteId = Long.MAX_VALUE;
+    private long repliedAtMillis;
 
     /** Creates the controller of a worker that stores nothing. */
     public WorkerController(WorkerIdentity identity, long storedClusterId, List<String> managerAddresses) {
@@ -159,6 +161,14 @@ public final class WorkerController {
         return position;
     }
 
+    /**
+     * Returns whether a write with an id up to {@code stateIndex} is open. Its commit would not count this worker after a
+     * restart. Returns false while the managers are silent, so that a worker can stop without them.
+     */
+    public boolean hasOpenWrite(long stateIndex, long nowMillis) {
+        return oldestOpenWriteId <= stateIndex && nowMillis - repliedAtMillis < Timeouts.WORKER_TIMEOUT_MILLIS;
+    }
+
     public int getTombstoneCount() {
         return ledger.getTombstoneCount();
     }
@@ -177,6 +187,8 @@ public final class WorkerController {
         if (reply.position().stateIndex() > position.stateIndex()) {
             position = reply.position();
         }
+        oldestOpenWriteId = reply.oldestOpenWriteId();
+        repliedAtMillis = nowMillis;
         if (reply.liveGrants() != null) {
             ledger.applyLiveGrants(reply.liveGrants());
             nextSyncAtMillis = nowMillis + SYNC_INTERVAL_MILLIS;

@@ -74,7 +74,8 @@ final class WorkerControllerTest {
                         0,
                         REGISTRATION_INDEX,
                         new LiveGrants(stateIndex, grantIndexes),
-                        HistoryPosition.START),
+                        HistoryPosition.START,
+                        Long.MAX_VALUE),
                 0);
     }
 

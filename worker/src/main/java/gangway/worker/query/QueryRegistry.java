@@ -134,6 +134,15 @@ public final class QueryRegistry {
         return queriesByGrantIndex.isEmpty() && lastActivityMillis < NodeTimer.readClockMillis() - period.toMillis();
     }
 
+    /** See {@link WorkerController#hasOpenWrite}. */
+    public synchronized boolean hasOpenWrite(long stateIndex) {
+        return controller.hasOpenWrite(stateIndex, NodeTimer.readClockMillis());
+    }
+
+    public long getStateIndex() {
+        return controller.getPosition().stateIndex();
+    }
+
     public long getStartCount() {
         return startCount.get();
     }
