@@ -8,12 +8,14 @@ import gangway.expression.Expression.And;
 import gangway.expression.Expression.ArrayComparison;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.expression.text.SortKeys;
+import gangway.plan.node.WindowFrame;
 import gangway.sql.algebra.QueryNode.Aggregate;
 import gangway.sql.algebra.QueryNode.Recursion;
 import gangway.sql.algebra.QueryNode.Sort;
@@ -84,13 +86,24 @@ public final class SortKeyComparisons {
         QueryNode input = aggregate.input();
         for (Definition<AggregateComputation> definition : aggregate.aggregates()) {
             AggregateComputation call = rewriteCall(definition.value());
-            if (call.isDistinct() && requiresKeys(call.arguments())) {
+            if (call.function() == AggregateFunction.MODE && requiresKeys(call.arguments())) {
+                // The engine would count texts, so a window counts the rows of each key.
+                ColumnReference rowCount = allocator.createColumn(DataType.BIGINT);
+                WindowComputation count = new WindowComputation(
+                        AggregateFunction.COUNT, List.of(), Constant.TRUE, WindowFrame.DEFAULT, DataType.BIGINT);
+                input = new Window(
+                        input, listPartitionKeys(call, keys), List.of(), List.of(new Definition<>(rowCount, count)));
+                call = new AggregateComputation(
+                        AggregateFunction.ANY_VALUE,
+                        call.arguments(),
+                        false,
+                        call.filter(),
+                        QueryNodes.concatenate(List.of(new OrderKey(rowCount, true, false)), call.orderBy()),
+                        call.type());
+            } else if (call.isDistinct() && requiresKeys(call.arguments())) {
                 // The call needs the values themselves, so it reads the first row of each key.
                 ColumnReference rowNumber = allocator.createColumn(DataType.BIGINT);
-                List<Expression> partitionBy = new ArrayList<>(convertValues(call.arguments()));
-                keys.forEach(key -> partitionBy.add(key.value()));
-                partitionBy.add(call.filter());
-                input = RankFilters.numberRows(input, partitionBy, List.of(), rowNumber);
+                input = RankFilters.numberRows(input, listPartitionKeys(call, keys), List.of(), rowNumber);
                 Expression filter = new And(List.of(call.filter(), RankFilters.createFirstRowTest(rowNumber)));
                 call = new AggregateComputation(
                         call.function(), call.arguments(), false, filter, call.orderBy(), call.type());
@@ -98,6 +111,15 @@ public final class SortKeyComparisons {
             calls.add(new Definition<>(definition.column(), call));
         }
         return new Aggregate(input, keys, calls);
+    }
+
+    /** Returns the keys that rows share if they give {@code call} equal arguments in the same group. */
+    private static List<Expression> listPartitionKeys(
+            AggregateComputation call, List<Definition<Expression>> groupKeys) {
+        List<Expression> partitionBy = new ArrayList<>(convertValues(call.arguments()));
+        groupKeys.forEach(key -> partitionBy.add(key.value()));
+        partitionBy.add(call.filter());
+        return partitionBy;
     }
 
     private static AggregateComputation rewriteCall(AggregateComputation call) {
@@ -113,10 +135,7 @@ public final class SortKeyComparisons {
             if (SortKeys.isJsonb(call.type())) {
                 throw SqlException.createUnsupported("the minimum, maximum, mode or percentile of jsonb values");
             }
-            if (function == AggregateFunction.MODE) {
-                arguments = List.of(
-                        TypeCoercion.coerce(convertValue(arguments.getFirst()), call.type(), CoercionContext.IMPLICIT));
-            } else if (!function.isOrderedSet()) {
+            if (!function.isOrderedSet()) {
                 orderBy = List.of(new OrderKey(arguments.getFirst(), function == AggregateFunction.MAX, false));
                 function = AggregateFunction.ANY_VALUE;
             }
