@@ -12,7 +12,6 @@ import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.Coalesce;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
-import gangway.expression.WindowFunction;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
@@ -36,7 +35,7 @@ import java.util.function.UnaryOperator;
  *
  * <p>Analysis pads the alternatives of {@code coalesce(amount, 0)}, a {@code CASE} or a {@code UNION} to one scale, so
  * that they run on longs. This pass gives each such column an unpadded counterpart of type bare numeric, and uses that in
- * results, casts and calls that depend on the scale. Comparisons, keys, rounding and sums keep the padded form.
+ * results, casts, aggregates and calls that depend on the scale. Comparisons, keys and rounding keep the padded form.
  * {@code RelConverter} later omits whichever form is unused.
  */
 public final class NumericScales {
@@ -48,20 +47,29 @@ public final class NumericScales {
     private final ColumnAllocator allocator;
     private final Map<ColumnReference, ColumnReference> unpaddedColumns = new HashMap<>();
 
+    /** The volatile columns of the current node. Two evaluations could differ, so these are cast from their counterparts. */
+    private final List<ColumnReference> derivedColumns = new ArrayList<>();
+
     public NumericScales(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
     public QueryNode rewriteNode(QueryNode original) {
         QueryNode withInputs = QueryNodes.mapNode(original, this::rewriteNode, UnaryOperator.identity());
-        QueryNode node = QueryNodes.mapNode(withInputs, UnaryOperator.identity(), this::rewriteExpression);
-        if (QueryNodes.getExpressions(node).stream()
-                .anyMatch(value -> value.type().hasFixedScale() && FunctionRegistry.isVolatile(value))) {
-            return node; // The two forms of a volatile value could differ.
-        }
+        QueryNode node =
+                addNodeCounterparts(QueryNodes.mapNode(withInputs, UnaryOperator.identity(), this::rewriteExpression));
+        List<Definition<Expression>> casts = derivedColumns.stream()
+                .map(column -> new Definition<>(
+                        column, TypeCoercion.coerce(getCounterpart(column), column.type(), CoercionContext.IMPLICIT)))
+                .toList();
+        derivedColumns.clear();
+        return QueryNodes.addColumns(node, casts);
+    }
+
+    private QueryNode addNodeCounterparts(QueryNode node) {
         return switch (node) {
             case Extend extend ->
-                new Extend(extend.input(), addCounterparts(extend.definitions(), this::removePadding));
+                new Extend(extend.input(), addCounterparts(extend.definitions(), this::removePadding, List::of));
             case Rows rows -> addCounterparts(rows.columns(), rows.rows(), Rows::new);
             case Union union ->
                 addCounterparts(
@@ -75,7 +83,10 @@ public final class NumericScales {
                         window.input(),
                         window.partitionBy(),
                         window.orderBy(),
-                        addCounterparts(window.functions(), this::removeWindowPadding));
+                        addCounterparts(
+                                window.functions(),
+                                this::removeWindowPadding,
+                                call -> QueryNodes.concatenate(call.arguments(), List.of(call.filter()))));
             default -> node;
         };
     }
@@ -88,9 +99,7 @@ public final class NumericScales {
     private Expression rewriteExpression(Expression expression) {
         return Expressions.rewriteBottomUp(expression, node -> switch (node) {
             case Cast cast when observesScale(cast.type()) -> Expressions.mapChildren(cast, this::removePadding);
-            case Call call
-            when !call.type().hasFixedScale() && !call.getName().equals("/") ->
-                Expressions.mapChildren(call, this::removePadding);
+            case Call call when !call.type().hasFixedScale() -> Expressions.mapChildren(call, this::removePadding);
             default -> node;
         });
     }
@@ -110,7 +119,10 @@ public final class NumericScales {
             case Coalesce coalesce ->
                 rebuildUnpadded(value, coalesce.operands(), operands -> new Coalesce(operands, DataType.NUMERIC));
             case Case choice -> removeCasePadding(choice);
-            case Call call when !ROUNDING_FUNCTIONS.contains(call.getName()) -> removeCallPadding(call);
+            // A call with a precision, such as nullif, returns an operand of exactly that type.
+            case Call call
+            when call.type().precision() == DataType.UNSPECIFIED && !ROUNDING_FUNCTIONS.contains(call.getName()) ->
+                removeCallPadding(call);
             default -> value;
         };
     }
@@ -160,32 +172,47 @@ public final class NumericScales {
     }
 
     private QueryNode rewriteAggregate(Aggregate aggregate) {
-        List<Definition<AggregateComputation>> calls =
-                addCounterparts(aggregate.aggregates(), this::removeAggregatePadding);
+        List<Definition<AggregateComputation>> calls = addCounterparts(
+                aggregate.aggregates(),
+                this::removeAggregatePadding,
+                call -> QueryNodes.concatenate(call.arguments(), List.of(call.filter())));
+        List<Definition<Expression>> keys = new ArrayList<>();
         for (Definition<Expression> key : aggregate.keys()) {
             Expression unpadded = removePadding(key.value());
-            if (!unpadded.equals(key.value())) {
+            if (unpadded.equals(key.value())) {
+                keys.add(key);
+            } else if (FunctionRegistry.isVolatile(unpadded)) {
+                keys.add(new Definition<>(getCounterpart(key.column()), unpadded));
+                derivedColumns.add(key.column());
+            } else {
+                keys.add(key);
                 calls.add(new Definition<>(
                         getCounterpart(key.column()),
                         AggregateComputation.of(AggregateFunction.ANY_VALUE, DataType.NUMERIC, unpadded)));
             }
         }
-        return new Aggregate(aggregate.input(), aggregate.keys(), calls);
+        return new Aggregate(aggregate.input(), keys, calls);
     }
 
     private AggregateComputation removeAggregatePadding(AggregateComputation call) {
-        return call.function() != AggregateFunction.ANY_VALUE
-                ? call
-                : rebuildUnpadded(
-                        call,
-                        call.arguments(),
-                        arguments -> new AggregateComputation(
-                                call.function(), arguments, false, call.filter(), call.orderBy(), DataType.NUMERIC));
+        if (call.type().kind() != TypeKind.NUMERIC) {
+            return call;
+        }
+        Expression argument = call.arguments().getFirst();
+        return rebuildUnpadded(call, List.of(argument), unpadded -> {
+            UnaryOperator<Expression> mapper = value -> value.equals(argument) ? unpadded.getFirst() : value;
+            return new AggregateComputation(
+                    call.function(),
+                    call.arguments().stream().map(mapper).toList(),
+                    call.isDistinct(),
+                    call.filter(),
+                    OrderKey.mapExpressions(call.orderBy(), mapper),
+                    DataType.NUMERIC);
+        });
     }
 
-    /** Covers {@code lag} and the other functions that return one of their arguments. */
     private WindowComputation removeWindowPadding(WindowComputation call) {
-        if (!(call.function() instanceof WindowFunction) || !call.type().hasFixedScale()) {
+        if (call.type().kind() != TypeKind.NUMERIC) {
             return call;
         }
         return rebuildUnpadded(
@@ -203,14 +230,27 @@ public final class NumericScales {
                         DataType.NUMERIC));
     }
 
-    private <T> List<Definition<T>> addCounterparts(List<Definition<T>> definitions, UnaryOperator<T> paddingRemover) {
-        List<Definition<T>> extended = new ArrayList<>(definitions);
+    private <T> List<Definition<T>> addCounterparts(
+            List<Definition<T>> definitions,
+            UnaryOperator<T> paddingRemover,
+            Function<T, List<Expression>> operandsGetter) {
+        List<Definition<T>> extended = new ArrayList<>();
+        List<Definition<T>> counterparts = new ArrayList<>();
         for (Definition<T> definition : definitions) {
             T unpadded = paddingRemover.apply(definition.value());
-            if (!unpadded.equals(definition.value())) {
-                extended.add(new Definition<>(getCounterpart(definition.column()), unpadded));
+            if (unpadded.equals(definition.value())
+                    || !definition.column().type().hasFixedScale()) {
+                extended.add(new Definition<>(definition.column(), unpadded));
+                continue;
+            }
+            counterparts.add(new Definition<>(getCounterpart(definition.column()), unpadded));
+            if (operandsGetter.apply(unpadded).stream().anyMatch(FunctionRegistry::isVolatile)) {
+                derivedColumns.add(definition.column());
+            } else {
+                extended.add(definition);
             }
         }
+        extended.addAll(counterparts);
         return extended;
     }
 
@@ -225,7 +265,12 @@ public final class NumericScales {
             int columnIndex = index;
             List<Expression> values =
                     rebuildUnpadded(List.of(), Lists.transform(rows, row -> row.get(columnIndex)), Function.identity());
-            if (!values.isEmpty()) {
+            if (values.stream().anyMatch(FunctionRegistry::isVolatile)) {
+                extendedColumns.set(index, getCounterpart(columns.get(index)));
+                Streams.forEachPair(
+                        extendedRows.stream(), values.stream(), (row, value) -> row.set(columnIndex, value));
+                derivedColumns.add(columns.get(index));
+            } else if (!values.isEmpty()) {
                 extendedColumns.add(getCounterpart(columns.get(index)));
                 Streams.forEachPair(extendedRows.stream(), values.stream(), List::add);
             }
