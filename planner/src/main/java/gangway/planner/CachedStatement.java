@@ -1,18 +1,22 @@
 package gangway.planner;
 
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.RelationResolver;
 import gangway.planner.physical.PhysicalPlanner;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundPlan;
 import gangway.planner.template.PlanTemplate;
+import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
+import java.util.stream.Stream;
 
 /** An analysis and its optimized plans, which all statements with the same key and pinned literals share. */
 final class CachedStatement {
     private final AnalyzedStatement analysis;
     private final RecordingResolver.Lookups lookups;
     private final PlanningPool pool;
+    private final boolean callsCatalogFunction;
     private final Variants<PlanTemplate> colocatedTemplates = new Variants<>();
     private final Variants<PlanTemplate> fallbackTemplates = new Variants<>();
 
@@ -20,6 +24,15 @@ final class CachedStatement {
         this.analysis = analysis;
         this.lookups = lookups;
         this.pool = pool;
+        callsCatalogFunction = Stream.concat(
+                        analysis.outputs().stream(),
+                        QueryNodes.listNodes(analysis.tree()).stream()
+                                .flatMap(node -> QueryNodes.getExpressions(node).stream()))
+                .anyMatch(FunctionRegistry::readsCatalog);
+    }
+
+    boolean callsCatalogFunction() {
+        return callsCatalogFunction;
     }
 
     AnalyzedStatement getAnalysis() {

@@ -63,6 +63,11 @@ public final class PreparedQuery {
         return analysis.readRelations();
     }
 
+    /** Returns whether the result depends on catalog objects that a function, such as {@code to_regclass}, looks up. */
+    public boolean callsCatalogFunction() {
+        return statement.callsCatalogFunction();
+    }
+
     /** Returns null for a query. */
     public @Nullable WriteTarget findWriteTarget() {
         AnalyzedStatement.Write write = analysis.write();

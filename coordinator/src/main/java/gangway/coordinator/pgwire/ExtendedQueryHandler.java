@@ -123,8 +123,7 @@ final class ExtendedQueryHandler {
         message.requireEnd();
         switch (kind) {
             case 'S' -> {
-                PreparedStatement statement = session.getPreparedStatements().getStatement(name);
-                session.getPreparedStatements().markDescribed(name);
+                PreparedStatement statement = session.describeStatement(name);
                 writer.writeParameterDescription(statement.parameterTypes());
                 describeColumns(statement.columns(), ValueFormats.TEXT);
             }

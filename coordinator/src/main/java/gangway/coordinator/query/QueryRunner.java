@@ -110,13 +110,29 @@ public final class QueryRunner {
                 tableSource);
     }
 
+    /**
+     * Returns {@code query}, or its new analysis if a commit that preceded this call has changed what it uses. A grant comes
+     * too late for the types that a client is told, or with which its parameters are parsed.
+     */
+    public AnalyzedQuery refreshQuery(AnalyzedQuery query, List<DataType> parameterTypes) {
+        PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
+        // The first of the buffered INSERTs has synchronized the replica, and the transaction guards its table since.
+        if ((target == null || insertBuffer.hasRows(target.table()))
+                && Iterables.all(query.prepared().getReadRelations(), VirtualTableDefinition.class::isInstance)) {
+            return query;
+        }
+        session.synchronizeCatalog();
+        return query.isCurrent(session.getCatalogView()) ? query : analyzeQuery(query.sql(), parameterTypes);
+    }
+
     /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */
     public QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters) {
         List<Relation> readRelations = query.prepared().getReadRelations();
         if (!readRelations.isEmpty()) {
             insertBuffer.flushRows();
         }
-        if (readRelations.stream().anyMatch(PostgresCatalog::describesCatalog)) {
+        if (query.prepared().callsCatalogFunction()
+                || readRelations.stream().anyMatch(PostgresCatalog::describesCatalog)) {
             session.synchronizeCatalog();
         }
         QueryInvocation invocation = retryWithFreshCatalog(view -> bindQuery(query, parameters, view));

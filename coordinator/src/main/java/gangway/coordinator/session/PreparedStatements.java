@@ -87,13 +87,13 @@ public final class PreparedStatements {
     }
 
     /** Fixes the columns of the statement {@code name}. Returns whether it is the unnamed one, and they were not yet fixed. */
-    public boolean markDescribed(String name) {
+    boolean markDescribed(String name) {
         boolean isFirstDescription = name.isEmpty() && isUnnamedUndescribed;
         isUnnamedUndescribed &= !name.isEmpty();
         return isFirstDescription;
     }
 
-    void replaceColumns(String name, List<ResultColumn> columns) {
+    void replaceColumns(String name, @Nullable List<ResultColumn> columns) {
         PreparedStatement statement = getStatement(name).withColumns(columns);
         statementsByName.computeIfPresent(
                 name, (_, entry) -> new Entry(statement, columns, entry.allocation(), entry.preparer()));

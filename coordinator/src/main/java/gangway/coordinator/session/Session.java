@@ -131,8 +131,22 @@ public final class Session implements AutoCloseable {
         preparedStatements.addStatement(name, state.getMemory(), allocation -> {
             ParsedStatement statement = ParsedStatement.parseSingleStatement(sql, allocation);
             state.startStatement(statement == null ? "" : statement.sql());
-            return statement == null ? PreparedStatement.EMPTY : dispatcher.prepareStatement(statement, parameterTypes);
+            PreparedStatement prepared = statement == null
+                    ? PreparedStatement.EMPTY
+                    : dispatcher.prepareStatement(statement, parameterTypes);
+            return name.isEmpty() ? prepared : dispatcher.refreshColumns(prepared);
         });
+    }
+
+    /** Returns the statement {@code name} for a Describe message, which fixes its result columns. */
+    public PreparedStatement describeStatement(String name) {
+        PreparedStatement statement = preparedStatements.getStatement(name);
+        if (preparedStatements.markDescribed(name)) {
+            state.startStatement(statement.sql());
+            preparedStatements.replaceColumns(
+                    name, dispatcher.refreshColumns(statement).columns());
+        }
+        return preparedStatements.getStatement(name);
     }
 
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */

@@ -114,7 +114,9 @@ final class SessionStatements {
                         .map(TypeCoercion::removeModifiers)
                         .toList();
                 preparedStatements.addStatement(
-                        prepare.name(), session.getMemory(), _ -> dispatcher.prepareStatement(target, types));
+                        prepare.name(),
+                        session.getMemory(),
+                        _ -> dispatcher.refreshColumns(dispatcher.prepareStatement(target, types)));
                 yield new Command("PREPARE");
             }
             case SessionStatement.Execute execute -> {

@@ -117,7 +117,19 @@ final class StatementDispatcher {
     }
 
     private AnalyzedQuery analyzeQuery(String sql, int offset, List<DataType> parameterTypes) {
-        return ParsedStatement.shiftErrorPosition(offset, () -> queries.analyzeQuery(sql, parameterTypes));
+        return ParsedStatement.shiftErrorPosition(offset, () -> {
+            AnalyzedQuery query = queries.analyzeQuery(sql, parameterTypes);
+            boolean hasInferredTypes = !query.prepared().getParameterTypes().equals(parameterTypes);
+            return hasInferredTypes ? queries.refreshQuery(query, parameterTypes) : query;
+        });
+    }
+
+    /** Returns {@code statement} with result columns that reflect every commit that preceded this call. */
+    PreparedStatement refreshColumns(PreparedStatement statement) {
+        return statement.readsStoredRelations()
+                ? statement.withColumns(queries.refreshQuery(statement.requireQuery(), statement.parameterTypes())
+                        .findColumns())
+                : statement;
     }
 
     /** Returns the columns of the next execution. Those of a {@code FETCH} depend on the cursor that has the name now. */

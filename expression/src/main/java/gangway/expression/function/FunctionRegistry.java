@@ -135,6 +135,14 @@ public final class FunctionRegistry {
                         && FunctionCatalog.getDefinition(call.signature()).getVolatility() == Volatility.VOLATILE);
     }
 
+    /** Returns whether {@code expression} looks up a relation, schema, role or privilege. */
+    public static boolean readsCatalog(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof Call call
+                        && FunctionCatalog.getDefinition(call.signature()).readsCatalog());
+    }
+
     /** Returns whether {@code expression} depends on its columns alone, and on no setting or clock. */
     public static boolean isImmutable(Expression expression) {
         return !Expressions.containsNode(expression, node -> switch (node) {

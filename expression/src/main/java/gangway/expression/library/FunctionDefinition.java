@@ -48,6 +48,7 @@ public final class FunctionDefinition {
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean isStrict = true;
     private boolean returnsSet;
+    private boolean readsCatalog;
 
     /** {@code function} is null if the function is unboxed, or if every call is rewritten to other functions. */
     FunctionDefinition(FunctionSignature signature, @Nullable RowFunction function) {
@@ -73,6 +74,10 @@ public final class FunctionDefinition {
 
     public boolean returnsSet() {
         return returnsSet;
+    }
+
+    public boolean readsCatalog() {
+        return readsCatalog;
     }
 
     /** Returns the expression for a call with coerced {@code arguments} and the declared result {@code type}. */
@@ -174,6 +179,10 @@ public final class FunctionDefinition {
     FunctionDefinition setVolatility(Volatility newVolatility) {
         volatility = newVolatility;
         return this;
+    }
+
+    void setReadsCatalog() {
+        readsCatalog = true;
     }
 
     @CanIgnoreReturnValue
