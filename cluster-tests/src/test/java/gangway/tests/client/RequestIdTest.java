@@ -278,6 +278,18 @@ class RequestIdTest extends ClientTestBase {
         otherClient.assertRows("EXECUTE divide (2)", "0.5");
     }
 
+    @Test
+    void writeConsidersTheReadOfEachRequestId() throws SQLException {
+        String laterStatements =
+                "SET gangway.request_id = '%s-second'; TABLE report; TRUNCATE report".formatted(requestId);
+        client.execute(setId, "SELECT sum(n) FROM report", "INSERT INTO report VALUES (2)", setId);
+
+        SqlClient.assertSqlState("40001", () -> runQueryAndWrite(laterStatements));
+
+        client.execute(setId);
+        assertThat(runQueryAndWrite(laterStatements)).isEqualTo(3);
+    }
+
     private void loadAndRename(String day) throws SQLException {
         client.execute(setId, "BEGIN");
         try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO staged VALUES (?, ?, ?)")) {

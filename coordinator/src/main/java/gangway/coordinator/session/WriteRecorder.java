@@ -68,7 +68,7 @@ final class WriteRecorder {
             if (isRepeat()) {
                 return Optional.empty();
             }
-            requestIds.forgetRetainedRead();
+            requestIds.forgetRetainedReads();
             return Optional.of(execution.get());
         });
         if (outcome.isEmpty()) {

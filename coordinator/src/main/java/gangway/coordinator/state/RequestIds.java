@@ -17,6 +17,7 @@ import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.Relation;
 import gangway.sql.syntax.ObjectName;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class RequestIds {
     private final StatementLog log = new StatementLog();
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
     private final Set<String> checkedIds = new HashSet<>();
+    private final List<RetainedRead> retainedReads = new ArrayList<>();
     private final Set<String> temporaryNames = new HashSet<>();
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
     private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
@@ -52,7 +54,6 @@ public final class RequestIds {
     private String pendingId;
 
     private @Nullable RequestRecord original;
-    private @Nullable RetainedRead retainedRead;
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
@@ -113,28 +114,27 @@ public final class RequestIds {
     }
 
     public void recordRetainedRead(QueryRequest request, long ticketId, boolean isJoined) {
-        retainedRead = new RetainedRead(request, ticketId, isJoined);
+        retainedReads.add(new RetainedRead(request, ticketId, isJoined));
     }
 
     /**
      * Precedes each write. A write may rely on its transaction's reads, so a retry must run those again, and a transaction
      * that has already got an earlier result fails with 40001.
      */
-    public void forgetRetainedRead() {
-        if (retainedRead == null) {
-            return;
+    public void forgetRetainedReads() {
+        for (RetainedRead read : retainedReads) {
+            session.getServices()
+                    .getControlPlane()
+                    .sendCommand(new Command.ForgetResult(read.request(), read.ticketId()));
         }
-        session.getServices()
-                .getControlPlane()
-                .sendCommand(new Command.ForgetResult(retainedRead.request(), retainedRead.ticketId()));
-        if (retainedRead.isJoined()) {
+        retainedReads.removeIf(read -> !read.isJoined());
+        if (!retainedReads.isEmpty()) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "the transaction cannot write, because its read got the earlier result of ticket %s"
-                            .formatted(retainedRead.ticketId()),
+                            .formatted(retainedReads.getFirst().ticketId()),
                     "Retry the transaction, whose read will then run again.");
         }
-        retainedRead = null;
     }
 
     /** Returns whether the transaction has run or skipped a write or a schema change. */
@@ -264,7 +264,7 @@ public final class RequestIds {
         transactionIds.clear();
         checkedIds.clear();
         original = null;
-        retainedRead = null;
+        retainedReads.clear();
     }
 
     private @Nullable RequestRecord fetchRecord(String id) {
