@@ -236,6 +236,7 @@ final class TicketApiTest {
             []                                     | 22023
             {"sql": 1}                             | 22023
             {"sql": "SELECT 1", "requestId": "a"}  | 22023
+            {"sql": "SELECT 'a\\ud83d'"}           | 22023
             {"sql": "SELEC 1"}                     | 42601
             {"sql": "SELECT * FROM missing"}       | 42P01
             """)

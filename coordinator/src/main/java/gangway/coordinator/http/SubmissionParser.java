@@ -1,5 +1,6 @@
 package gangway.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -49,6 +50,7 @@ final class SubmissionParser {
         JsonNode value = fields.get(name);
         checkField(value.isString() && !value.stringValue().isBlank(), name, "must be a non-empty string");
         checkField(value.stringValue().indexOf('\0') < 0, name, "contains the character U+0000");
+        checkField(UTF_8.newEncoder().canEncode(value.stringValue()), name, "contains an unpaired surrogate");
         return value.stringValue();
     }
 
