@@ -3,8 +3,14 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +84,23 @@ class QueuedStatementTest extends ClientTestBase {
         assertThat(cluster.sendHttp(0, TEAM, "GET", "/v1/queries/%s/result".formatted(ticketId), "")
                         .body())
                 .contains("[[1]]");
+    }
+
+    @Test
+    void concurrentHttpSchemaChangesAllSucceed() throws Exception {
+        for (int round = 0; round < 3; round++) {
+            createRelations();
+            // A ticket conflicts at most once with each other one, so all are within their 64 attempts.
+            List<Callable<Long>> submissions = IntStream.range(0, 50)
+                    .<Callable<Long>>mapToObj(
+                            index -> () -> submitOverHttp("ALTER TABLE report ADD c" + index + " int"))
+                    .toList();
+            try (ExecutorService executor = Executors.newFixedThreadPool(20)) {
+                for (Future<Long> ticketId : executor.invokeAll(submissions)) {
+                    waitForSuccess(ticketId.get());
+                }
+            }
+        }
     }
 
     private static long submitOverHttp(String sql) throws Exception {

@@ -1,6 +1,7 @@
 package gangway.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Strings;
 import gangway.columnar.SqlException;
@@ -74,7 +75,8 @@ public final class SessionManager {
      */
     public QuerySpecification analyzeDetached(QueryRequest request, @Nullable Catalog fixedCatalog) {
         SessionState session = openDetachedState(request);
-        session.getTransaction().setFixedReplica(fixedCatalog);
+        session.getTransaction()
+                .setFixedReplica(requireNonNullElseGet(fixedCatalog, services.getControlPlane()::getCatalog));
         try (SessionMemory.Allocation allocation = session.getMemory().openAllocation()) {
             ParsedStatement statement = ParsedStatement.parseSingleStatement(request.sql(), allocation);
             if (statement == null) {

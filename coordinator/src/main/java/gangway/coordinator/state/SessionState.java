@@ -153,7 +153,10 @@ public final class SessionState {
         try {
             return statement.get();
         } finally {
-            transaction.setFixedReplica(null);
+            // The session of a detached statement ends with its analysis, which leaves conflicts to the commit.
+            if (!client.equals(SessionClient.DETACHED)) {
+                transaction.setFixedReplica(null);
+            }
         }
     }
 
