@@ -22,6 +22,9 @@ Workers store the latest position that they have seen, and the leader checks it,
 Comparing only indexes is not enough: after a restart, registrations advance the old state past the worker's index. A position
 therefore includes its leader's epoch. The write id covers a write in the last second before all nodes are killed.
 
+At first only the managers exited. A coordinator that had already loaded the old catalog then let queries wait forever, so the
+coordinators exit too.
+
 The old state is still served until a worker that has seen a later one connects. A commit that stores no file, in the last
 second before all workers stop, leaves no evidence.
 

@@ -1,6 +1,7 @@
 package gangway.coordinator;
 
 import com.google.common.io.Closer;
+import gangway.control.protocol.ClusterStop;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.http.HttpApiServer;
@@ -11,6 +12,7 @@ import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeConfig;
 import gangway.node.RegistrationMonitor;
 import gangway.node.credentials.Credentials;
+import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
@@ -39,6 +41,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
+        endpoint.onMessage(ClusterStop.class, (_, stop) -> {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, new StartupException(stop.reason()));
+        });
         CoordinatorWarmUp warmUp = new CoordinatorWarmUp(endpoint);
         resources.register(warmUp::close);
         Credentials credentials = config.credentials();

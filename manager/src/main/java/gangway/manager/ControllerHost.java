@@ -71,6 +71,12 @@ final class ControllerHost implements RaftHost {
         return controller.getState().getHistory().getLoss();
     }
 
+    List<NodeAddress> listCoordinatorAddresses() {
+        return controller.getState().getCoordinators().listCoordinators().stream()
+                .map(coordinator -> NodeAddress.parse(coordinator.getIdentity().address()))
+                .toList();
+    }
+
     /** Returns an entry with the commands that have arrived since the last call, or null if there is nothing to log. */
     byte @Nullable [] pollPayload() {
         LogEntry entry = applier.isAwaitingConversion()

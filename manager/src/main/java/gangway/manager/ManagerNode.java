@@ -3,6 +3,7 @@ package gangway.manager;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.catalog.RepairWarmUp;
+import gangway.control.protocol.ClusterStop;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.DiskWrite;
@@ -35,6 +36,9 @@ public final class ManagerNode implements AutoCloseable {
     private static final Duration REPLAY_TICK_INTERVAL = Duration.ofMillis(1);
 
     private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(2);
+
+    /** The time for {@link ClusterStop} to reach the coordinators before this process ends. */
+    private static final Duration STOP_NOTICE_PERIOD = Duration.ofSeconds(1);
 
     private final long startNanos = System.nanoTime();
     private final Thread timerThread =
@@ -189,29 +193,38 @@ public final class ManagerNode implements AutoCloseable {
                 replica.controller().onTick(replica.raft().getReplicationProgress());
                 logStatus(replica.raft().getStatus());
             });
-            stopIfHistoryIsLost();
+            String stopReason = closeIfHistoryIsLost();
+            if (stopReason != null) {
+                Uninterruptibles.sleepUninterruptibly(STOP_NOTICE_PERIOD);
+                // The handler of uncaught exceptions ends the process.
+                throw new StartupException(stopReason);
+            }
             Uninterruptibles.sleepUninterruptibly(isReplaying() ? REPLAY_TICK_INTERVAL : TICK_INTERVAL);
         }
     }
 
-    /** Ends the process, through the timer's handler of uncaught exceptions, instead of serving an outdated state. */
-    private synchronized void stopIfHistoryIsLost() {
+    /** Stops serving a state that a worker has shown to be outdated, and returns the reason; otherwise null. */
+    private synchronized @Nullable String closeIfHistoryIsLost() {
+        ManagerReplica replica = openReplica;
         LogRecord.ReportLostHistory loss =
-                openReplica == null ? null : openReplica.controller().findLoss();
-        if (loss == null) {
-            return;
+                replica == null ? null : replica.controller().findLoss();
+        if (replica == null || loss == null) {
+            return null;
         }
+        String reason = ("worker \"%s\" has seen commits that the managers' log lacks (index %s), so the managers"
+                        + " have started from old copies of their data directories or have lost the end of their logs; restore"
+                        + " their latest directories, or accept the loss with \"gangway recover\"")
+                .formatted(loss.workerName(), Math.max(loss.position().stateIndex(), loss.maxWriteId()));
+        replica.controller()
+                .listCoordinatorAddresses()
+                .forEach(address -> endpoint.send(address, new ClusterStop(reason)));
         closeReplica();
         try (RaftFiles files = new RaftFiles(config.dataDirectory(), ManagerGroup.formatMembers(group.addresses()))) {
             files.markDamaged();
         } catch (IOException exception) {
             LOG.warn("Cannot mark the Raft log as damaged: {}", exception.toString());
         }
-        throw new StartupException(
-                ("worker \"%s\" has seen commits that the managers' log lacks (index %s), so the managers"
-                                + " have started from old copies of their data directories or have lost the end of their logs; restore"
-                                + " their latest directories, or accept the loss with \"gangway recover\"")
-                        .formatted(loss.workerName(), Math.max(loss.position().stateIndex(), loss.maxWriteId())));
+        return reason;
     }
 
     private synchronized boolean isReplaying() {

@@ -3,12 +3,14 @@ package gangway.tests.manager;
 import static gangway.tests.fixture.GangwayCommand.runGangway;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.MoreFiles;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,13 +34,17 @@ final class OldManagerDiskTest {
             Files.move(oldCopy, directory);
 
             cluster.startNode("manager-0");
+            cluster.startNode("coordinator-0");
+            waitUntilAsserted(() -> assertThatCode(() -> cluster.queryRows("SELECT name FROM gangway.nodes"))
+                    .doesNotThrowAnyException());
             cluster.startNode("worker-0");
-            waitUntilAsserted(
-                    () -> assertThat(Path.of(cluster.getNode("manager-0").logFile()))
-                            .content()
-                            .contains("has seen commits", "gangway recover"));
-            waitUntilAsserted(
-                    () -> assertThat(cluster.getNode("manager-0").findProcess()).isEmpty());
+            for (String name : List.of("manager-0", "coordinator-0")) {
+                waitUntilAsserted(
+                        () -> assertThat(cluster.getNode(name).findProcess()).isEmpty());
+                assertThat(Path.of(cluster.getNode(name).logFile()))
+                        .content()
+                        .contains("has seen commits", "gangway recover");
+            }
 
             if (isWrite) {
                 runGangway("recover", "--data-directory", directory, "--accept-data-loss")
