@@ -1,14 +1,47 @@
 package gangway.columnar;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 
-/** File operations that stay correct through a power failure. */
+/** File operations that stay correct through a power failure or an unreadable sector. */
 public final class DiskFiles {
+    private static final int SECTOR_BYTES = 4096;
+
+    /** The bytes of a file, with zeros in place of each sector that could not be read. */
+    public record Contents(byte[] bytes, boolean hadReadError) {}
+
     private DiskFiles() {}
+
+    /** Reads a file whose format has checksums, so that an unreadable sector becomes damage like any other. */
+    public static Contents readDespiteErrors(Path file) throws IOException {
+        try {
+            return new Contents(Files.readAllBytes(file), false);
+        } catch (FileSystemException exception) {
+            throw exception; // The file could not be opened.
+        } catch (IOException _) {
+            return new Contents(readSectors(file), true);
+        }
+    }
+
+    private static byte[] readSectors(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            byte[] bytes = new byte[Math.toIntExact(channel.size())];
+            for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
+                try {
+                    channel.position(offset)
+                            .read(ByteBuffer.wrap(bytes, offset, Math.min(SECTOR_BYTES, bytes.length - offset)));
+                } catch (IOException _) {
+                    // The sector stays zero.
+                }
+            }
+            return bytes;
+        }
+    }
 
     /** Makes the contents of a file, or the creation and renaming of the files in a directory, durable. */
     public static void syncPath(Path path) throws IOException {

@@ -2,6 +2,7 @@ package gangway.storage;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
+import gangway.columnar.DiskFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -100,7 +101,8 @@ public final class LogFormat {
             }
         }
         Path deletions = getDeletionsPath(file);
-        ByteBuffer keys = ByteBuffer.wrap(Files.exists(deletions) ? Files.readAllBytes(deletions) : new byte[0]);
+        ByteBuffer keys = ByteBuffer.wrap(
+                Files.exists(deletions) ? DiskFiles.readDespiteErrors(deletions).bytes() : new byte[0]);
         while (keys.remaining() >= Long.BYTES) {
             headersByKey.remove(keys.getLong());
         }

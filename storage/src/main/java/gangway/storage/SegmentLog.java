@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import gangway.columnar.DiskFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,6 +83,9 @@ final class SegmentLog {
     /** The files that have lost records, or were sealed, since the latest {@link #reclaimSpace}. */
     private final Set<LogFile> changedFiles = new LinkedHashSet<>();
 
+    /** These files are never deleted, because their read error may be transient. */
+    private final Set<LogFile> unreadableFiles = new LinkedHashSet<>();
+
     private @Nullable LogFile activeFile;
 
     /** Reads the existing files. None of them takes further appends, so a torn write is never followed by a later one. */
@@ -93,9 +95,13 @@ final class SegmentLog {
         for (Path path : LogFormat.listLogFiles(directory)) {
             // A killed process may have left records in the page cache, which this one would report as durable.
             DiskFiles.syncPath(path);
-            byte[] bytes = Files.readAllBytes(path);
+            DiskFiles.Contents contents = DiskFiles.readDespiteErrors(path);
+            byte[] bytes = contents.bytes();
             LogFile file = new LogFile(path, bytes.length);
             files.add(file);
+            if (contents.hadReadError()) {
+                unreadableFiles.add(file);
+            }
             LogFormat.findLiveRecords(path, bytes).forEach(header -> addRecord(new Location(file, header, null)));
             file.sealFile(mappingPermits);
             changedFiles.add(file);
@@ -160,7 +166,7 @@ final class SegmentLog {
         if (!file.equals(activeFile) && file.getLiveByteCount() < file.getByteCount() / MAX_SPACE_AMPLIFICATION) {
             moveSegments(file);
         }
-        if (file.getLiveByteCount() == 0) {
+        if (file.getLiveByteCount() == 0 && !unreadableFiles.contains(file)) {
             if (file.equals(activeFile)) {
                 activeFile = null;
             }

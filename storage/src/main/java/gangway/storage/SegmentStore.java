@@ -135,23 +135,14 @@ public final class SegmentStore implements AutoCloseable {
 
     /** Returns up to {@code maxLength} raw bytes for a peer, whose commit verifies them; none at the end of the file. */
     public byte[] readBytes(SegmentId id, long offset, int maxLength) {
-        SegmentFile file = openSegment(id).file();
-        return file.readUnverified(offset, (int) Math.min(maxLength, file.getByteCount() - offset));
+        try (SegmentFile file = openUnmapped(id)) {
+            return file.readUnverified(offset, (int) Math.min(maxLength, file.getByteCount() - offset));
+        }
     }
 
     /** Reads the segment from disk, and throws {@link UnreadableSegmentException} if it is missing or damaged. */
     public void verifySegment(SegmentId id) {
-        byte[] loggedBytes;
-        try {
-            loggedBytes = log.readFromDisk(id);
-        } catch (IOException exception) {
-            throw new UnreadableSegmentException(id, exception.toString(), exception);
-        }
-        if (loggedBytes != null) {
-            verifyBytes(id, loggedBytes);
-        } else {
-            verifyFile(id, getPath(id));
-        }
+        verifyContents(openUnmapped(id));
     }
 
     /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
@@ -248,6 +239,18 @@ public final class SegmentStore implements AutoCloseable {
     private OpenSegment openSegment(SegmentId id) {
         OpenSegment segment = openSegments.get(id);
         return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> OpenSegment.open(openFile(id)));
+    }
+
+    /** Compiled code raises the fault of an unreadable mapped sector at some later instruction, which only a query survives. */
+    private SegmentFile openUnmapped(SegmentId id) {
+        try {
+            byte[] loggedBytes = log.readFromDisk(id);
+            return loggedBytes != null
+                    ? new SegmentFile(id, new ByteSource.InMemory(loggedBytes))
+                    : SegmentFile.openFile(id, getPath(id), /* mappingPermits= */ new Semaphore(0));
+        } catch (IOException exception) {
+            throw new UnreadableSegmentException(id, exception.toString(), exception);
+        }
     }
 
     private SegmentFile openFile(SegmentId id) {

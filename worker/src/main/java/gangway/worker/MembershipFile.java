@@ -80,7 +80,7 @@ final class MembershipFile {
 
     /** Returns false if the copy is damaged. */
     private boolean readCopy(Path path) throws IOException {
-        String text = new String(Files.readAllBytes(path), UTF_8);
+        String text = new String(DiskFiles.readDespiteErrors(path).bytes(), UTF_8);
         String body = text.substring(text.indexOf('\n') + 1);
         if (!text.equals(prependChecksum(body))) {
             LOG.warn("{} has a checksum mismatch, and will be rewritten", path);

@@ -29,6 +29,17 @@ class MembershipFileTest {
     }
 
     @Test
+    void usesTheSecondCopyIfTheFirstIsUnreadable() throws IOException {
+        Path path = directory.resolve("membership");
+        new MembershipFile(path, "w").storeClusterId(42);
+        // A directory opens, and each read fails.
+        Files.delete(path);
+        Files.createDirectory(path);
+
+        assertThat(new MembershipFile(path, "w").getClusterId()).isEqualTo(42);
+    }
+
+    @Test
     void restoresEitherCopyAfterAnyByteIsDamaged() throws IOException {
         Path path = directory.resolve("membership");
         new MembershipFile(path, "w").storeClusterId(42);

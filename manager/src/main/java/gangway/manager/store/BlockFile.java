@@ -42,7 +42,7 @@ final class BlockFile implements Closeable {
      * The readable part of a file.
      *
      * @param length the bytes up to the first invalid block
-     * @param isDamaged whether an invalid block is the first one or precedes a valid one, which no crash explains
+     * @param isDamaged whether a read failed, or an invalid block is the first one or precedes a valid one
      */
     record Contents(List<byte[]> payloads, int length, boolean isDamaged) {}
 
@@ -123,7 +123,8 @@ final class BlockFile implements Closeable {
         if (Files.notExists(file)) {
             return new Contents(List.of(), 0, false);
         }
-        byte[] bytes = Files.readAllBytes(file);
+        DiskFiles.Contents contents = DiskFiles.readDespiteErrors(file);
+        byte[] bytes = contents.bytes();
         List<byte[]> payloads = new ArrayList<>();
         int offset = 0;
         for (byte[] payload = parseBlock(file, bytes, 0); payload != null; payload = parseBlock(file, bytes, offset)) {
@@ -133,7 +134,7 @@ final class BlockFile implements Closeable {
             offset += HEADER_BYTES + payload.length;
         }
         int length = offset;
-        boolean isDamaged = payloads.isEmpty();
+        boolean isDamaged = payloads.isEmpty() || contents.hadReadError();
         for (; offset < bytes.length && !isDamaged; offset++) {
             isDamaged = bytes[offset] != 0 && parseBlock(file, bytes, offset) != null;
         }

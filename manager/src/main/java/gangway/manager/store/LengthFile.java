@@ -27,7 +27,9 @@ final class LengthFile implements Closeable {
 
     /** With {@code isSynchronous}, each length is durable. Otherwise a power failure can leave an older one. */
     LengthFile(Path file, long logId, boolean isSynchronous) throws IOException {
-        if (Files.notExists(file)) {
+        // A write to part of an unreadable sector fails too, so such a file is replaced.
+        if (Files.notExists(file) || DiskFiles.readDespiteErrors(file).hadReadError()) {
+            Files.deleteIfExists(file);
             Files.createFile(file);
             DiskFiles.syncPath(file.resolveSibling("."));
         }
@@ -41,7 +43,7 @@ final class LengthFile implements Closeable {
         if (Files.notExists(file) || Files.size(file) != FILE_BYTES) {
             return 0;
         }
-        ByteBuffer fields = ByteBuffer.wrap(Files.readAllBytes(file));
+        ByteBuffer fields = ByteBuffer.wrap(DiskFiles.readDespiteErrors(file).bytes());
         long storedLogId = fields.getLong();
         long length = fields.getLong();
         return storedLogId == logId && fields.getLong() == ~length ? length : 0;

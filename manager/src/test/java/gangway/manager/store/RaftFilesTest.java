@@ -85,6 +85,15 @@ final class RaftFilesTest {
     }
 
     @Test
+    void reportsUnreadableLogAsDamage() throws IOException {
+        // A directory opens, and each read fails.
+        Files.delete(directory.resolve("log"));
+        Files.createDirectory(directory.resolve("log"));
+
+        assertThat(readState().hardState().diskStatus()).isEqualTo(DiskStatus.DAMAGED);
+    }
+
+    @Test
     void reportsDeletedLogAsDamage() throws IOException {
         Files.delete(directory.resolve("log"));
         assertState(DiskStatus.DAMAGED);
