@@ -28,6 +28,9 @@ second, and a snapshot stored that event once for each coordinator.
 A directory that 0.4.0 had stopped in this way, with an entry of 136 MB, then started on the same 1 GiB, with all rows
 of the commit. It was started twice.
 
+Two commits at the limit that consisted of 2.6 million files each also succeeded on 1 GiB. Their steps held the lock for
+up to 6.7 s and caused elections, which remains open (KC10).
+
 ## Test
 
 `LargeTransactionTest`, `ConcurrentLargeCommitTest`, `LargeCommitTest` and `InsertMergerTest`.
