@@ -20,17 +20,19 @@ it, and the reader chooses those.
 In a query with a barrier, each binding evaluates such constants, and calls each function that depends on them with a
 sample value. An error therefore no longer depends on rows. Keeping all those conditions above the barrier would have
 ended the pruning for `day > current_date - 30`. A function or cast of a conditional date, a pattern array and
-`bigint::oid` do stay above it. Measurements need `SELECT` on the scanned tables.
+`bigint::oid` do stay above it. The first version missed that a joined table can supply such a date; a join condition
+that converts a date now keeps the barrier. Measurements need `SELECT` on the scanned tables.
 
-Left: estimates and run times depend on removed rows. A function or cast of a date still passes the barrier, and fails
-for a date at the limits of `timestamp`.
+Left: estimates and run times depend on removed rows. A function or cast of the view's own date column still passes the
+barrier, and fails if a removed row has a date at the limits of `timestamp`.
 
 ## Test
 
-`ViewSecurityTest.failsIndependentlyOfFilteredRows` (11 conditions) and `showsMeasurementsOnlyToReadersOfTheTables` fail
-without the fix.
+`ViewSecurityTest.failsIndependentlyOfFilteredRows` (11 conditions), `convertsNoDateOfAJoinedTableForAFilteredRow` and
+`showsMeasurementsOnlyToReadersOfTheTables` fail without the fix.
 
 ## Cost
 
 A query on a view fails for an invalid constant that no row reaches. `LIKE ANY` on a filtering view is evaluated after
-the view. A reader without `SELECT` on a view's tables sees no measurements, even if the view removes no rows.
+the view, and its joins are not reordered with a reader's join that converts a date. A reader without `SELECT` on a
+view's tables sees no measurements, even if the view removes no rows.

@@ -90,6 +90,21 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
+    void convertsNoDateOfAJoinedTableForAFilteredRow() throws SQLException {
+        createGrantedView();
+        try (SqlClient sales = connect(0, "sales")) {
+            sales.execute("CREATE TABLE sales.guesses AS SELECT 'secret'::text AS note, date '5000000-01-01' AS day");
+
+            sales.assertRows("SELECT id FROM finance.granted v JOIN sales.guesses g"
+                    + " ON g.note = v.note AND to_char(g.day, 'YYYY') > v.note");
+            sales.assertRows(
+                    "SELECT id FROM finance.granted"
+                            + " WHERE note <> 'secret' OR to_char((SELECT max(day) FROM sales.guesses), 'YYYY') > note",
+                    "2");
+        }
+    }
+
+    @Test
     void evaluatesNoBranchThatConstantsExclude() throws SQLException {
         createGrantedView();
         client.assertRows(

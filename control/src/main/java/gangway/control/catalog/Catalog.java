@@ -210,9 +210,9 @@ public record Catalog(
         return tables.containsKey(relationId) || views.containsKey(relationId);
     }
 
-    /** Returns a value that changes with the name or definition of a table or view that exists in this version. */
-    public long hashDefinition(long relationId) {
-        return new PreconditionChecker(new CatalogDraft(this, version)).hashDefinition(relationId);
+    /** Returns a value that changes with the name or definition of a view that exists in this version. */
+    public long hashDefinition(long viewId) {
+        return new PreconditionChecker(new CatalogDraft(this, version)).hashDefinition(viewId);
     }
 
     /** Returns the attributes of a table or view that exists in this version. */
