@@ -8,9 +8,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -23,6 +25,7 @@ final class LogFile {
     private final Set<LogFormat.Header> liveRecords = new LinkedHashSet<>();
 
     private final List<LogFormat.Header> unrecordedDeletions = new ArrayList<>();
+    private final Queue<LogFormat.Header> unerasedRecords = new ArrayDeque<>();
     private int byteCount;
     private int liveByteCount;
     private volatile @Nullable MappedFile mapping;
@@ -79,6 +82,26 @@ final class LogFile {
         liveRecords.remove(header);
         liveByteCount -= LogFormat.HEADER_BYTES + header.length();
         unrecordedDeletions.add(header);
+        scheduleErasure(header);
+    }
+
+    void scheduleErasure(LogFormat.Header header) {
+        unerasedRecords.add(header);
+    }
+
+    /** Overwrites the segments of deleted records with zeros. A record that fails is tried again only at the next start. */
+    void eraseDeletedRecords() throws IOException {
+        if (!unerasedRecords.isEmpty()) {
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                for (LogFormat.Header header; (header = unerasedRecords.poll()) != null; ) {
+                    for (ByteBuffer zeros = ByteBuffer.allocate(header.length()); zeros.hasRemaining(); ) {
+                        channel.write(zeros, (long) header.getSegmentOffset() + zeros.position());
+                    }
+                }
+            } finally {
+                unerasedRecords.clear();
+            }
+        }
     }
 
     /** Needs no sync: a segment that returns after a crash is unreferenced, and is deleted again. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public final class LogFormat {
         Map<SegmentId, byte[]> segments = new HashMap<>();
         for (Path file : listLogFiles(directory)) {
             byte[] bytes = Files.readAllBytes(file);
-            for (Header header : findLiveRecords(file, bytes)) {
+            for (Header header : findLiveRecords(file, bytes, _ -> {})) {
                 segments.put(
                         header.id(),
                         Arrays.copyOfRange(
@@ -87,8 +88,8 @@ public final class LogFormat {
         return new Header(id, offset, segment.length, checksum);
     }
 
-    /** Returns the valid records in {@code bytes}, the contents of {@code file}, that were not deleted. */
-    static List<Header> findLiveRecords(Path file, byte[] bytes) throws IOException {
+    /** Returns the valid records in {@code bytes}, the contents of {@code file}, that were not deleted. {@code onDeleted} receives the others. */
+    static List<Header> findLiveRecords(Path file, byte[] bytes, Consumer<Header> onDeleted) throws IOException {
         Map<Long, Header> headersByKey = new LinkedHashMap<>();
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         for (int offset = 0; offset <= bytes.length - HEADER_BYTES; ) {
@@ -104,7 +105,10 @@ public final class LogFormat {
         ByteBuffer keys = ByteBuffer.wrap(
                 Files.exists(deletions) ? DiskFiles.readDespiteErrors(deletions).bytes() : new byte[0]);
         while (keys.remaining() >= Long.BYTES) {
-            headersByKey.remove(keys.getLong());
+            Header deleted = headersByKey.remove(keys.getLong());
+            if (deleted != null) {
+                onDeleted.accept(deleted);
+            }
         }
         return List.copyOf(headersByKey.values());
     }

@@ -57,6 +57,9 @@ final class SegmentLog {
                 if (current.equals(location)) {
                     throw exception;
                 }
+            }
+            // The previous location may have been deleted or erased during the read.
+            if (!current.equals(location)) {
                 copyBytes(offset, target, length);
             }
         }
@@ -102,7 +105,8 @@ final class SegmentLog {
             if (contents.hadReadError()) {
                 unreadableFiles.add(file);
             }
-            LogFormat.findLiveRecords(path, bytes).forEach(header -> addRecord(new Location(file, header, null)));
+            LogFormat.findLiveRecords(path, bytes, file::scheduleErasure)
+                    .forEach(header -> addRecord(new Location(file, header, null)));
             file.sealFile(mappingPermits);
             changedFiles.add(file);
         }
@@ -146,7 +150,7 @@ final class SegmentLog {
         return entry != null;
     }
 
-    /** Deletes the files without live segments, and rewrites those with few. Appends proceed between two files. */
+    /** Deletes the files without live segments, rewrites those with few, and erases the deleted segments of the others. Appends proceed between two files. */
     void reclaimSpace() throws IOException {
         // Files that need no write go first, because the disk may be full.
         for (LogFile file : listChangedFiles()) {
@@ -174,6 +178,7 @@ final class SegmentLog {
             files.remove(file);
         } else {
             file.recordDeletions();
+            file.eraseDeletedRecords();
         }
         changedFiles.remove(file);
     }
