@@ -50,6 +50,17 @@ class LaggingCatalogTest extends ClientTestBase {
         }
     }
 
+    @Test
+    void catalogFunctionFindsTheNewTable() throws Exception {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            List<String> replies = sendAfterChange(
+                    "CREATE TABLE report (id int)",
+                    wire -> wire.sendMessage('Q', "SELECT 1 WHERE to_regclass('report') IS NOT NULL"));
+
+            assertThat(replies).contains("C:SELECT 1");
+        }
+    }
+
     /** Commits {@code change} and sends {@code request} while the request's coordinator is paused. Returns the replies. */
     private List<String> sendAfterChange(String change, Request request) throws Exception {
         client.execute("DROP TABLE IF EXISTS deliveries, report; CREATE TABLE deliveries (id int, delivered_at date)");

@@ -1,6 +1,7 @@
 package gangway.expression.library;
 
 import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
@@ -17,17 +18,25 @@ import java.util.List;
 
 /** Functions of the session, the clock and the server. */
 final class SessionFunctions {
-    /** Stable functions that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
+    /** Stable functions that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates without the catalog. */
+    private static final ImmutableList<String> SERVER_FUNCTIONS = ImmutableList.of(
+            "current_setting(text,bool?) text",
+            "pg_encoding_to_char(int4) name",
+            "pg_is_in_recovery() bool",
+            "pg_postmaster_start_time() timestamptz",
+            "regtypein(text) oid",
+            "regtypeout(oid) text",
+            "to_regtype(text) oid");
+
+    /** Stable functions that it evaluates on the catalog. */
     private static final ImmutableList<String> CATALOG_FUNCTIONS = ImmutableList.of(
             "acldefault(char,oid) text[]",
             "age(int8) int4",
             "col_description(oid,int4) text",
-            "current_setting(text,bool?) text",
             "obj_description(oid,name?) text",
             "pg_collation_is_visible(oid) bool",
             "pg_database_size(name) int8",
             "pg_database_size(oid) int8",
-            "pg_encoding_to_char(int4) name",
             "pg_function_is_visible(oid) bool",
             "pg_get_constraintdef(oid,bool?) text",
             "pg_get_expr(text,oid,bool?) text",
@@ -45,11 +54,9 @@ final class SessionFunctions {
             "pg_get_viewdef(oid,bool?) text",
             "pg_get_viewdef(text,bool?) text",
             "pg_indexes_size(oid) int8",
-            "pg_is_in_recovery() bool",
             "pg_is_other_temp_schema(oid) bool",
             "pg_my_temp_schema() oid",
             "pg_partition_ancestors(oid) oid",
-            "pg_postmaster_start_time() timestamptz",
             "pg_relation_is_publishable(oid) bool",
             "pg_relation_size(oid) int8",
             "pg_relation_size(text) int8",
@@ -64,13 +71,10 @@ final class SessionFunctions {
             "regprocout(oid) text",
             "regrolein(text) oid",
             "regroleout(oid) text",
-            "regtypein(text) oid",
-            "regtypeout(oid) text",
             "shobj_description(oid,name) text",
             "to_regclass(text) oid",
             "to_regnamespace(text) oid",
             "to_regrole(text) oid",
-            "to_regtype(text) oid",
             "txid_current() int8");
 
     /** Each takes an optional role, and then an object's name or identifier. */
@@ -101,10 +105,13 @@ final class SessionFunctions {
     static void defineFunctions(FunctionLibrary library) {
         defineClockFunctions(library);
         defineIdentityFunctions(library);
-        CATALOG_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.STABLE));
+        SERVER_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.STABLE));
+        CATALOG_FUNCTIONS.forEach(declaration ->
+                defineServerFunction(library, declaration, Volatility.STABLE).setReadsCatalog());
         for (String parameters : List.of("oid", "text", "name,oid", "name,text")) {
             PRIVILEGE_FUNCTIONS.forEach(
-                    declaration -> defineServerFunction(library, declaration.formatted(parameters), Volatility.STABLE));
+                    declaration -> defineServerFunction(library, declaration.formatted(parameters), Volatility.STABLE)
+                            .setReadsCatalog());
         }
         defineOptionPart(library, "pg_option_names", "=.*");
         defineOptionPart(library, "pg_option_values", "^[^=]*=?");
@@ -189,9 +196,11 @@ final class SessionFunctions {
         library.define(declaration, function).setVolatility(Volatility.STABLE);
     }
 
-    private static void defineServerFunction(FunctionLibrary library, String declaration, Volatility volatility) {
+    @CanIgnoreReturnValue
+    private static FunctionDefinition defineServerFunction(
+            FunctionLibrary library, String declaration, Volatility volatility) {
         String name = FunctionSignature.parseDeclaration(declaration).name();
-        library.define(declaration, row -> row.getContext().callServerFunction(name, row.getValues()))
+        return library.define(declaration, row -> row.getContext().callServerFunction(name, row.getValues()))
                 .setVolatility(volatility);
     }
 
