@@ -1,6 +1,7 @@
 package gangway.expression;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +32,13 @@ public final class Checkpoints {
         }
         passCheckpoint();
         return 0;
+    }
+
+    /** Passes a checkpoint at about one in 4,096 calls, for a recursion that keeps no count. */
+    static void passSampledCheckpoint() {
+        if (ThreadLocalRandom.current().nextInt(4096) == 0) {
+            passCheckpoint();
+        }
     }
 
     /** Counts memory that planning is about to use, or throws SQLSTATE 53200. */

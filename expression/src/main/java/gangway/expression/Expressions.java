@@ -29,6 +29,8 @@ public final class Expressions {
 
     /** Returns the direct children. Those of a {@code CASE} are each condition and result in turn, then the default. */
     public static List<Expression> getChildren(Expression expression) {
+        // Every traversal passes here, and shared operands can make one far longer than the statement.
+        Checkpoints.passSampledCheckpoint();
         return switch (expression) {
             case ColumnReference _, Constant _, Parameter _ -> List.of();
             case Call call -> call.arguments();

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,18 @@ class PlanningCancellationTest {
 
         resumed.complete(true);
         assertThat(first.join().getColumns()).hasSize(1);
+    }
+
+    @Test
+    void cancelsPassOverOneLargeExpression() {
+        Expression expression = Expression.Constant.TRUE;
+        for (int depth = 0; depth < 22; depth++) {
+            expression = new Expression.And(List.of(expression, expression));
+        }
+        Expression root = expression;
+
+        assertThatThrownBy(() -> Checkpoints.runWithContext(CANCELED, () -> Expressions.visitNodes(root, _ -> {})))
+                .hasMessage("canceled");
     }
 
     private PreparedQuery prepareQuery(EvaluationContext context) {
