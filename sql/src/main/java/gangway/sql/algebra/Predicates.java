@@ -51,6 +51,11 @@ public final class Predicates {
         return isNodeSafe && Expressions.getChildren(expression).stream().allMatch(Predicates::cannotFail);
     }
 
+    /** Returns whether ordinary values of a row can make {@code expression} raise an error. */
+    public static boolean canRejectRow(Expression expression) {
+        return RowFailures.canFail(expression) && !cannotFail(expression);
+    }
+
     /** Returns false for a type with equal values that a function can tell apart, such as 0.0 and -0.0. */
     public static boolean areEqualValuesIdentical(DataType type) {
         return switch (type.getRepresentation()) {

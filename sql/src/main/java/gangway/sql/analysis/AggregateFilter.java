@@ -22,8 +22,7 @@ record AggregateFilter(AnalysisContext context, Expression condition) {
         }
         Expression guarded = new Case(
                 List.of(new Case.Branch(condition, operand)), new Constant(null, operand.type()), operand.type());
-        SubqueryGuards.guardSubqueries(context, guarded);
-        return guarded;
+        return SubqueryGuards.guardSubqueries(context, guarded);
     }
 
     List<Expression> guardOperands(List<Expression> operands) {

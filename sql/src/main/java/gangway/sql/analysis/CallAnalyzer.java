@@ -136,9 +136,8 @@ final class CallAnalyzer {
             case "coalesce" -> {
                 checkArgumentCount(name, !arguments.isEmpty());
                 Expression result = SpecialForms.createCoalesce(arguments);
-                SubqueryGuards.guardSubqueries(context, result);
                 scope.calls().rejectCalls(result, "COALESCE", FunctionKind.SET_RETURNING);
-                yield result;
+                yield SubqueryGuards.guardSubqueries(context, result);
             }
             case "nullif" -> {
                 checkArgumentCount(name, arguments.size() == 2);

@@ -359,8 +359,7 @@ final class ExpressionAnalyzer {
         Expression result = SpecialForms.createCase(
                 branches, choice.elseResult() == null ? null : analyzeExpression(choice.elseResult()));
         context.caseDepth--;
-        SubqueryGuards.guardSubqueries(context, result);
         scope.calls().rejectCalls(result, "CASE", FunctionKind.SET_RETURNING);
-        return result;
+        return SubqueryGuards.guardSubqueries(context, result);
     }
 }

@@ -1,7 +1,6 @@
 package gangway.sql.analysis;
 
 import gangway.columnar.DataType;
-import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
@@ -18,7 +17,6 @@ import gangway.sql.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -35,11 +33,12 @@ final class SubqueryGuards {
         this.context = context;
     }
 
-    /** Guards the subqueries that {@code conditional} evaluates only for some rows. */
-    static void guardSubqueries(AnalysisContext context, Expression conditional) {
-        if (!context.containsSubquery(conditional)) {
-            return;
+    /** Guards the subqueries that {@code original} evaluates only for some rows, and returns its replacement. */
+    static Expression guardSubqueries(AnalysisContext context, Expression original) {
+        if (!context.containsSubquery(original)) {
+            return original;
         }
+        Expression conditional = shareVolatileTests(context, original);
         SubqueryGuards guards = new SubqueryGuards(context);
         List<Case.Branch> exits = new ArrayList<>();
         if (conditional instanceof Case choice) {
@@ -55,6 +54,24 @@ final class SubqueryGuards {
                 exits.add(new Case.Branch(new Expression.Not(new Expression.IsNull(operand)), Constant.FALSE));
             }
         }
+        return conditional;
+    }
+
+    /** A guard repeats the tests before its operand, and must see the same outcome as {@code conditional}. */
+    private static Expression shareVolatileTests(AnalysisContext context, Expression conditional) {
+        List<Expression> operands = new ArrayList<>(Expressions.getChildren(conditional));
+        int lastIndex = operands.size() - 1;
+        while (lastIndex > 0 && !context.containsSubquery(operands.get(lastIndex))) {
+            lastIndex--;
+        }
+        // The children of a CASE are its conditions and results in turn.
+        int step = conditional instanceof Case ? 2 : 1;
+        for (int index = 0; Expressions.isConditional(conditional) && index < lastIndex; index += step) {
+            if (FunctionRegistry.isVolatile(operands.get(index))) {
+                operands.set(index, context.shareValue(operands.get(index)));
+            }
+        }
+        return Expressions.withChildren(conditional, operands);
     }
 
     /** A row reaches {@code operand} if it takes none of {@code exits} and satisfies {@code condition}. */
@@ -62,7 +79,7 @@ final class SubqueryGuards {
         BitSet ids = new BitSet();
         Expressions.getColumnIndexes(operand).stream().forEach(id -> collectNewSubqueries(id, ids));
         Expression isReached = exits.isEmpty() ? condition : new Case(List.copyOf(exits), condition, DataType.BOOLEAN);
-        if (ids.isEmpty() || isReached.equals(Constant.TRUE) || FunctionRegistry.isVolatile(isReached)) {
+        if (ids.isEmpty() || isReached.equals(Constant.TRUE)) {
             return;
         }
         Definition<Expression> guard = context.allocator.defineColumn(isReached);
@@ -88,7 +105,9 @@ final class SubqueryGuards {
                 case Subquery.SingleRow(QueryNode query) -> new Subquery.SingleRow(guardQuery(query));
                 case Subquery.AnyRow any ->
                     new Subquery.AnyRow(guardQuery(any.query()), guardExpression(any.test(), false), any.result());
-                case Subquery.SharedValue _ -> subquery.mapExpressions(value -> guardExpression(value, false));
+                case Subquery.SharedValue _ ->
+                    subquery.mapExpressions(value ->
+                            FunctionRegistry.isVolatile(value) ? addGuard(value) : guardExpression(value, false));
             };
         }
 
@@ -101,13 +120,12 @@ final class SubqueryGuards {
             return canBeCorrelated ? guardUncorrelatedNode(query) : query;
         }
 
-        /** A guard makes the query correlated, which costs time, so only the operations that commonly reject a value get one. */
+        /** A guard makes the query correlated, which costs time, so only the expressions that can reject a row get one. */
         private QueryNode guardUncorrelatedNode(QueryNode node) {
             if (node instanceof QueryNode.Shared) {
                 return node;
             }
-            UnaryOperator<Expression> mapper =
-                    value -> Expressions.containsNode(value, Guard::rejectsValues) ? addGuard(value) : value;
+            UnaryOperator<Expression> mapper = value -> Predicates.canRejectRow(value) ? addGuard(value) : value;
             return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
                 case QueryNode.Generate _ ->
                     Expressions.mapChildren(
@@ -119,20 +137,6 @@ final class SubqueryGuards {
                 case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
                 default -> value;
             });
-        }
-
-        /** Returns whether {@code operation} divides by a column or parses one. */
-        private static boolean rejectsValues(Expression operation) {
-            return switch (operation) {
-                case Expression.Call call ->
-                    Set.of("/", "%").contains(call.getName())
-                            && !Predicates.isInvariant(call.arguments().getLast());
-                case Expression.Cast(Expression operand, DataType type, boolean _) ->
-                    operand.type().getRepresentation() == TypeKind.Representation.TEXT
-                            && type.getRepresentation() != TypeKind.Representation.TEXT
-                            && !Predicates.isInvariant(operand);
-                default -> false;
-            };
         }
 
         private QueryNode guardNode(QueryNode node) {

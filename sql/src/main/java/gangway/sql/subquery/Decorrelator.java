@@ -20,6 +20,7 @@ import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.Conjuncts;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.OrderKey;
+import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
 import gangway.sql.algebra.QueryNode.Expand;
@@ -330,7 +331,7 @@ final class Decorrelator {
     private Result partitionInput(QueryNode.Unary node, Result input) {
         boolean selectsPartition = input.predicates().stream()
                 .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
-        return selectsPartition && !usesOuter(node) ? input : bindOuterColumns(input);
+        return selectsPartition && !needsDomain(node) ? input : bindOuterColumns(input);
     }
 
     /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
@@ -357,7 +358,12 @@ final class Decorrelator {
 
     private Result rewriteRowOperator(QueryNode.Unary node) {
         Result input = rewriteNode(node.input());
-        return applyOperator(node, usesOuter(node) ? bindOuterColumns(input) : input);
+        return applyOperator(node, needsDomain(node) ? bindOuterColumns(input) : input);
+    }
+
+    /** An operator that can fail must not see the rows that match no outer value. */
+    private boolean needsDomain(QueryNode node) {
+        return usesOuter(node) || QueryNodes.getExpressions(node).stream().anyMatch(Predicates::canRejectRow);
     }
 
     private static Result applyOperator(QueryNode.Unary node, Result input) {

@@ -1,0 +1,32 @@
+# KQ12: A subquery fails for rows that no outer row matches (partly open)
+
+## Found by
+
+The work on subquery removal, by reading.
+
+## Symptom
+
+A division by zero in an inner row that matches no outer row fails a query that PostgreSQL completes. That remains so for a
+condition in the subquery's `WHERE`.
+
+## Cause
+
+A correlated subquery is evaluated for all inner rows, and joined afterwards.
+
+## Fix
+
+An aggregate, window or projection that can reject a row now reads only the rows that match the subquery's domain, the
+distinct outer values.
+
+Two cases are open, and no fix was built for them. A condition without outer columns still runs at the scan. And the domain
+may be a superset of the outer values, since it omits the outer query's joins. PostgreSQL promises no order of conditions
+either: on 18, one `IN` and one `EXISTS` subquery of this kind failed too.
+
+## Test
+
+`subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` failed without the fix.
+`SqlDifferenceTest.subqueryDoesNotFilterRowsThatNoOuterRowMatches` is expected to fail.
+
+## Cost
+
+Such a subquery adds a join with its domain. Not measured.
