@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A function over a window frame. {@code function} is a {@code WindowFunction} or an {@code AggregateFunction}. */
 public record WindowComputation(
         Enum<?> function, List<Expression> arguments, Expression filter, WindowFrame frame, DataType type) {
-    WindowComputation mapExpressions(UnaryOperator<Expression> mapper) {
+    public WindowComputation mapExpressions(UnaryOperator<Expression> mapper) {
         WindowFrame mappedFrame = new WindowFrame(
                 frame.mode(), mapBound(frame.start(), mapper), mapBound(frame.end(), mapper), frame.exclusion());
         return new WindowComputation(

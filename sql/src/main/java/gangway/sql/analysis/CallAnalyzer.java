@@ -4,6 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
@@ -221,6 +222,10 @@ final class CallAnalyzer {
     private Expression deferSetReturningCall(Expression call) {
         scope.clause().checkAllowed(FunctionKind.SET_RETURNING);
         context.parameters.recordInferredTypes(call);
-        return scope.calls().setReturningCalls.computeIfAbsent(call, _ -> context.allocator.createColumn(call.type()));
+        DeferredCalls calls = scope.calls();
+        boolean isRepeated = !calls.isSelectListComplete && calls.setReturningCalls.containsKey(call);
+        return calls.setReturningCalls.computeIfAbsent(
+                isRepeated ? Expressions.mapChildren(call, context::shareIfVolatile) : call,
+                _ -> context.allocator.createColumn(call.type()));
     }
 }

@@ -30,6 +30,9 @@ final class DeferredCalls {
     final Map<WindowOrder, Map<WindowComputation, ColumnReference>> windows = new LinkedHashMap<>();
     final Map<Expression, ColumnReference> setReturningCalls = new LinkedHashMap<>();
 
+    /** Within the select list, each volatile call is evaluated. A later clause that repeats one refers to its result. */
+    boolean isSelectListComplete;
+
     DeferredCalls(Map<String, WindowSpecification> namedWindows) {
         this.namedWindows = namedWindows;
     }

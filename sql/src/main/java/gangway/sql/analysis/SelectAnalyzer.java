@@ -56,6 +56,7 @@ final class SelectAnalyzer {
 
     private AnalyzedQuery analyzeClauses(List<SortItem> orderBy) {
         SelectList analyzedList = analyzeSelectList();
+        scope.calls().isSelectListComplete = true;
         builder.addFilter(createAnalyzer(Clause.WHERE).analyzeCondition("WHERE", select.where()));
         Expression having = createAnalyzer(Clause.HAVING).analyzeCondition("HAVING", select.having());
         GroupKeyResolver keyResolver = new GroupKeyResolver(context, scope, analyzedList, itemValues);

@@ -7,6 +7,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
@@ -20,6 +21,7 @@ import gangway.sql.syntax.SqlText;
 import gangway.sql.syntax.WindowSpecification;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Resolves calls with {@code OVER}. */
 final class WindowAnalyzer {
@@ -77,10 +79,13 @@ final class WindowAnalyzer {
                 filter.condition(),
                 frame,
                 resolved.type());
-        return scope.calls()
+        Map<WindowComputation, ColumnReference> calls = scope.calls()
                 .windows
-                .computeIfAbsent(new DeferredCalls.WindowOrder(partitionBy, orderBy), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(computation, _ -> context.allocator.createColumn(resolved.type()));
+                .computeIfAbsent(new DeferredCalls.WindowOrder(partitionBy, orderBy), _ -> new LinkedHashMap<>());
+        boolean isRepeated = !scope.calls().isSelectListComplete && calls.containsKey(computation);
+        return calls.computeIfAbsent(
+                isRepeated ? computation.mapExpressions(context::shareIfVolatile) : computation,
+                _ -> context.allocator.createColumn(resolved.type()));
     }
 
     private WindowSpecification inheritClauses(WindowSpecification window, List<String> visibleNames) {
