@@ -237,7 +237,7 @@ final class ExpressionAnalyzer {
 
     private Expression resolveNullTest(NullTest test) {
         Namespace.Table table = scope.findWholeRow(test.operand());
-        List<Expression> fields = table == null ? analyzeRow(test.operand()) : Field.getValues(table.rowFields());
+        List<Expression> fields = table == null ? analyzeRow(test.operand()) : readWholeRow(table);
         return Expressions.combineConjuncts(fields.stream()
                 .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
                 .toList());
@@ -253,8 +253,14 @@ final class ExpressionAnalyzer {
         // A missing row is distinct from a row of NULLs.
         return RowComparisons.compareRows(
                 symbol,
-                QueryNodes.concatenate(Field.getValues(left.rowFields()), List.of(left.rowMarker())),
-                QueryNodes.concatenate(Field.getValues(right.rowFields()), List.of(right.rowMarker())));
+                QueryNodes.concatenate(readWholeRow(left), List.of(left.rowMarker())),
+                QueryNodes.concatenate(readWholeRow(right), List.of(right.rowMarker())));
+    }
+
+    private List<Expression> readWholeRow(Namespace.Table table) {
+        List<Expression> values = Field.getValues(table.rowFields());
+        context.references.recordWholeRow(values);
+        return values;
     }
 
     private Expression resolveBooleanTest(BooleanTest test) {

@@ -9,6 +9,7 @@ import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.FromItem;
 import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -22,6 +23,10 @@ final class ReferenceRecorder {
     record TableRead(
             ViewDefinition view, FromItem.TableReference reference, Relation relation, List<Expression> values) {}
 
+    /** A {@code *} or {@code t.*} of a select list in the text of {@code view}. */
+    record StarExpansion(ViewDefinition view, SqlExpression.Star star, Namespace namespace) {}
+
+    private final List<StarExpansion> starExpansions = new ArrayList<>();
     private final List<TableRead> tableReads = new ArrayList<>();
     private final Set<List<Expression>> wholeRows = new HashSet<>();
     private final Set<Expression> referencedValues = new HashSet<>();
@@ -71,6 +76,20 @@ final class ReferenceRecorder {
         if (isRecording) {
             wholeRows.add(values);
         }
+    }
+
+    void recordStar(Scope scope, SqlExpression.Star star, Namespace namespace) {
+        if (isRecording && scope.view() != null) {
+            starExpansions.add(new StarExpansion(scope.view(), star, namespace));
+        }
+    }
+
+    /** Returns the asterisks that stand for columns of {@code read}. */
+    List<StarExpansion> getStarExpansions(TableRead read) {
+        return starExpansions.stream()
+                .filter(expansion -> expansion.view.id() == read.view.id()
+                        && !Collections.disjoint(Field.getValues(expansion.namespace.fields()), read.values))
+                .toList();
     }
 
     boolean readsWholeRow(TableRead read) {

@@ -145,11 +145,14 @@ final class SelectAnalyzer {
 
     private List<Field> expandStar(Star star) {
         if (!star.qualifier().isEmpty()) {
-            return scope.resolveTable(star.qualifier()).fields();
+            Namespace.Table table = scope.resolveTable(star.qualifier());
+            context.references.recordStar(scope, star, new Namespace(List.of(table), table.fields()));
+            return table.fields();
         }
         if (select.from().isEmpty()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
         }
+        context.references.recordStar(scope, star, source.namespace());
         return source.namespace().fields();
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restates a view's query for the current names of what it reads. Only table references are replaced, by items that
+ * Restates a view's query for the current names of what it reads. Table references are replaced by items that
  * have the original names, so no new name can capture another reference.
  */
 final class ViewFormatter {
@@ -58,6 +58,10 @@ final class ViewFormatter {
             if (selectList != null && references.readsWholeRow(read)) {
                 // Unlike a subquery, column aliases keep the table's row type.
                 columnAliases = formatColumnAliases(read.relation());
+                references
+                        .getStarExpansions(read)
+                        .forEach(expansion ->
+                                editor.replaceStar(expansion.star(), formatColumns(expansion.namespace())));
             } else if (selectList != null) {
                 item = "(SELECT %s FROM %s)".formatted(selectList, item);
             }
@@ -71,6 +75,19 @@ final class ViewFormatter {
             editor.replaceTable(read.reference().name(), item);
         }
         return editor.buildText();
+    }
+
+    /** Lists the columns for which an asterisk stood, so that it gains none that were added later. */
+    private String formatColumns(Namespace namespace) {
+        return namespace.fields().stream()
+                .filter(field -> !field.isHidden())
+                .map(field -> namespace.tables().stream()
+                                .filter(table -> table.fields().contains(field))
+                                .findFirst()
+                                .map(table -> quoter.apply(table.name()) + ".")
+                                .orElse("")
+                        + quoter.apply(field.name()))
+                .collect(Collectors.joining(", "));
     }
 
     private String formatColumnAliases(Relation relation) {

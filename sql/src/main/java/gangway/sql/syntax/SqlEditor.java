@@ -53,6 +53,15 @@ public final class SqlEditor {
         }
     }
 
+    /** Replaces {@code star} by {@code selectItems}, unless it is the implicit one of {@code TABLE}. */
+    public void replaceStar(SqlExpression.Star star, String selectItems) {
+        int firstIndex = getTokenIndex(star.position());
+        int lastIndex = firstIndex + 2 * star.qualifier().size();
+        if (tokens.get(lastIndex).matches("*")) {
+            replaceTokens(firstIndex, lastIndex, selectItems);
+        }
+    }
+
     /** Inserts {@code text} after the alias that follows a table's name. */
     public void appendToAlias(ObjectName name, String text) {
         int index = getTokenIndex(name.position()) + 2 * name.parts().size() - 1;

@@ -1,0 +1,62 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Comparisons with PostgreSQL's behavior that a {@code .slt} file cannot express. */
+class SqlDifferenceTest extends ClientTestBase {
+    @BeforeEach
+    void createTables() throws SQLException {
+        client.execute(
+                "DROP TABLE IF EXISTS orders, lines CASCADE",
+                "CREATE TABLE orders AS SELECT i AS id, false AS is_checked FROM generate_series(1, 2) i",
+                "CREATE TABLE lines AS SELECT i AS id, 2 - i AS quantity FROM generate_series(1, 3) i");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT *, row_to_json(orders)::text AS whole FROM orders",
+                "SELECT o.*, row_to_json(o)::text AS whole FROM orders o",
+                "SELECT public.orders.*, orders::text AS whole FROM orders",
+                "SELECT *, o::text AS whole FROM orders o FULL JOIN lines USING (id)",
+                "SELECT * FROM orders o, LATERAL (SELECT o::text AS whole) s",
+                "SELECT * FROM orders o, LATERAL (TABLE lines) s (line_id) WHERE NOT o IS NOT NULL"
+            })
+    void shownViewDefinitionGainsNoAddedColumn(String query) throws SQLException {
+        client.execute("CREATE VIEW listing AS " + query, "ALTER TABLE orders ADD note text");
+
+        String definition = client.queryRows("SELECT rtrim(pg_get_viewdef('listing'::regclass), ';')")
+                .getFirst();
+
+        client.assertRows(
+                "SELECT * FROM (%s) shown ORDER BY 1, 3".formatted(definition),
+                client.queryRows("SELECT * FROM listing ORDER BY 1, 3").toArray(String[]::new));
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ5: CASE does not guard a recursive subquery", withExceptions = AssertionError.class)
+    void branchThatNoRowTakesDoesNotRunItsRecursion() {
+        assertSucceeds("""
+                SELECT CASE WHEN is_checked THEN (
+                    WITH RECURSIVE r (n) AS (SELECT quantity FROM lines UNION SELECT 1 / n FROM r) SELECT max(n) FROM r) END
+                FROM orders""");
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ12: a subquery's filter runs for unmatched rows", withExceptions = AssertionError.class)
+    void subqueryDoesNotFilterRowsThatNoOuterRowMatches() {
+        assertSucceeds(
+                "SELECT (SELECT count(*) FROM lines l WHERE l.id <> o.id AND 10 / quantity > 1) FROM orders o WHERE id % 2 = 0");
+    }
+
+    private void assertSucceeds(String sql) {
+        assertThatCode(() -> client.queryRows(sql)).doesNotThrowAnyException();
+    }
+}
