@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentStoreTest {
     private static final long TABLE_ID = 7;
@@ -543,6 +545,23 @@ class SegmentStoreTest {
                                 .openCursor(),
                         List.of(text)))
                 .hasMessageContaining("shifted its values");
+    }
+
+    /** Stores the numbers 0 to 1099 as a copy has them if 0.1.0 kept the bytes of a NULL in the first row. */
+    @Test
+    @ExpectedToFail(value = "KQ4: a copy of shifted text is a valid segment", withExceptions = AssertionError.class)
+    void refusesCopyOfShiftedValues() throws IOException {
+        String payload = IntStream.range(0, 1100).mapToObj(Integer::toString).collect(Collectors.joining());
+        List<List<Object>> rows = new ArrayList<>(List.of(Arrays.asList(0L, null)));
+        for (int key = 1, offset = 0; key < 1100; key++) {
+            String shifted =
+                    payload.substring(offset, offset + Integer.toString(key).length());
+            rows.add(List.of((long) key, shifted));
+            offset += shifted.length();
+        }
+        writeSegment(1, List.of(KEY, NAME), rows);
+
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1)).hasMessageContaining("shifted its values");
     }
 
     private void installResource(SegmentId id, String name) throws IOException {

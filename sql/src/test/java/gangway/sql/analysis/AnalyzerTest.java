@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AnalyzerTest {
     private static final List<ColumnDefinition> COLUMNS = List.of(
@@ -58,6 +59,8 @@ final class AnalyzerTest {
                             "SELECT nullif(d, TIMESTAMP '2024-01-01') FROM t",
                             DataType.TIMESTAMP,
                             Map.of(2, "d"));
+                case "public.old_literal" ->
+                    createView(name, "SELECT TIMESTAMPTZ '2024-02-01' FROM t", DataType.TIMESTAMPTZ, Map.of());
                 case "public.lost_column" ->
                     createView(
                             name,
@@ -86,6 +89,15 @@ final class AnalyzerTest {
     @Test
     void keepsTheCataloguedTypeOfAViewFromAnEarlierRelease() {
         assertThat(analyzeSql("TABLE old_types").columns().getFirst().type()).isEqualTo(DataType.TIMESTAMP);
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ3: the creator's time zone was not recorded", withExceptions = AssertionError.class)
+    void viewFromAnEarlierReleaseIgnoresTheReadersTimeZone() {
+        AnalyzedStatement statement = analyzeSql("TABLE old_literal");
+        SessionValues tokyo = new SessionValues("Asia/Tokyo", 0, 0, "admin", "admin", List.of("public"), 0);
+
+        assertThat(statement.bindLiterals(() -> tokyo)).isEqualTo(statement.bindLiterals(() -> SessionValues.DEFAULT));
     }
 
     @Test
