@@ -119,13 +119,12 @@ class ReplicaMaintenanceTest {
         nodes.runClusterCommand("start", "--workers", 5);
         nodes.executeSql("ALTER NODE \"worker-0\" DRAIN");
 
-        // A drained worker keeps the one file of the replicated table until it is dropped.
-        while (cluster.readSegments("worker-0").size() > 1) {
+        while (!cluster.readSegments("worker-0").isEmpty()) {
             assertThat(nodes.queryRows("SELECT count(*) FROM shipments JOIN lanes ON lanes.id = lane_id"))
                     .containsExactly("8");
         }
-        assertThat(nodes.queryRows("SELECT table_name LIKE '%lanes' FROM gangway.shards WHERE worker = 'worker-0'"))
-                .containsExactly("t");
+        assertThat(nodes.queryRows("SELECT table_name FROM gangway.shards WHERE worker = 'worker-0'"))
+                .isEmpty();
         cluster.waitForRows(
                 "SELECT count(DISTINCT table_name) FROM gangway.shards WHERE worker = 'worker-4' AND state = 'in_sync'",
                 "2");
