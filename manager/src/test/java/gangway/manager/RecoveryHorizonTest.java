@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.manager.raft.ReplicationProgress;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RecoveryHorizonTest {
     @Test
@@ -19,5 +20,19 @@ final class RecoveryHorizonTest {
         assertThat(horizon.updateStateIndex(
                         new ReplicationProgress(40, 25), 400, 2000 + RecoveryHorizon.MAX_LAG_MILLIS))
                 .isEqualTo(300);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KS2: a recovery from a manager that was down for 24 hours lacks files",
+            withExceptions = AssertionError.class)
+    void keepsTheFilesOfAManagerThatIsDownForLonger() {
+        RecoveryHorizon horizon = new RecoveryHorizon();
+        horizon.updateStateIndex(new ReplicationProgress(10, 10), 100, 0);
+        horizon.updateStateIndex(new ReplicationProgress(20, 10), 200, 1000);
+
+        assertThat(horizon.updateStateIndex(
+                        new ReplicationProgress(30, 10), 300, 1000 + RecoveryHorizon.MAX_LAG_MILLIS))
+                .isEqualTo(100);
     }
 }
