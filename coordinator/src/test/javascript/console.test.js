@@ -186,7 +186,7 @@ test("measures a wait by the server's clock, and warns when its coordinator stop
 
   process.kill(nodesByName["coordinator-0"].pid, "SIGSTOP");
   try {
-    await waitForText(page, "its data may be old: the coordinator is not answering");
+    await waitForText(page, "its data may be old: the coordinator is not answering, or is waiting for the managers");
   } finally {
     process.kill(nodesByName["coordinator-0"].pid, "SIGCONT");
   }
@@ -241,6 +241,82 @@ test("names the other team that holds the threads, without a link to its ticket"
     for (const ticketId of ticketIds.reverse()) {
       await sendRequest("admin", "DELETE", `/v1/queries/${ticketId}`);
     }
+  }
+});
+
+test("fills an analyst's page although it hides a superuser's ticket", async () => {
+  for (let index = 0; index < 102; index++) {
+    await submitQuery(index === 50 ? "claims_head" : "claims", "SELECT 1");
+  }
+  for (const state of ["queued", "running"]) {
+    while ((await sendRequest("admin", "GET", `/console/api/tickets?state=${state}&team=claims`)).body.length > 0);
+  }
+
+  assert.equal((await sendRequest("claims", "GET", "/console/api/tickets?state=succeeded")).body.length, 100);
+});
+
+test("updates unfinished tickets in a search, after an action and by its timer", async () => {
+  const sql = "SELECT pg_sleep(600), 'searched' FROM parcels";
+  const ticketIds = [await submitQuery("tracing", sql), await submitQuery("tracing", sql)];
+  const page = await openConsole("queries?state=all&text=searched");
+  await page.getByLabel("Live").uncheck();
+  await page.getByRole("button", { name: "Cancel", exact: true }).first().click();
+  await page.getByRole("row", { name: `${ticketIds[1]} cancelled` }).waitFor();
+
+  await sendRequest("admin", "DELETE", `/v1/queries/${ticketIds[0]}`);
+  await page.getByLabel("Live").check();
+  await page.getByRole("row", { name: `${ticketIds[0]} cancelled` }).waitFor();
+});
+
+test("has a team's change in the next overview", async () => {
+  await submitQuery("hubs", "SELECT 1");
+  for (const isPaused of [true, false, true, false]) {
+    await sendRequest("admin", "PATCH", "/console/api/team?team=hubs", { is_paused: isPaused });
+    /** @type {ClusterOverview} */
+    const overview = (await sendRequest("admin", "GET", "/console/api/cluster")).body.overview;
+    assert.equal(overview.teams.find(({ status }) => status.team.name === "hubs")?.status.team.isPaused, isPaused);
+  }
+});
+
+test("does not count the time until a write's commit as a wait", async () => {
+  const ticketId = await submitQuery("hubs", "SELECT 1");
+  const { body: ticket } = await sendRequest("admin", "GET", `/console/api/ticket?id=${ticketId}`);
+  const page = await openConsole("");
+  await page.route(/\/console\/api\/ticket\?/, (route) =>
+    route.fulfill({
+      json: {
+        ...ticket,
+        state: "succeeded",
+        position: null,
+        attempt: 1,
+        submitted_at: "2026-01-01T00:00:00Z",
+        admitted_at: "2026-01-01T00:00:00.020Z",
+        finished_at: "2026-01-01T00:00:40Z",
+        run_ms: 100,
+      },
+    }),
+  );
+  await openRoute(page, `queries/${ticketId}`);
+
+  assert.match(await page.locator(".statistic", { hasText: /^Wait\d/ }).innerText(), /\b20 ms/);
+});
+
+test("has no link to a superuser's blocking ticket, and names every reason for a missing plan", async () => {
+  const holderId = await submitQuery("damages_head", "SELECT pg_sleep(600) FROM parcels");
+  const waiterId = await submitQuery("damages", "SELECT count(*) FROM parcels");
+  try {
+    const page = await openConsole(`queries/${waiterId}`);
+    await page.getByRole("link", { name: String(holderId), exact: true }).waitFor();
+    await page.getByLabel("User", { exact: true }).fill("damages");
+    await Promise.all([page.waitForEvent("load"), page.keyboard.press("Enter")]);
+    const blocker = page.getByText(`Blocked by ticket ${holderId} of team damages`);
+    await blocker.waitFor();
+    assert.deepEqual(await blocker.getByRole("link").allInnerTexts(), ["damages"]);
+
+    await sendRequest("admin", "DELETE", `/v1/queries/${waiterId}`);
+    await waitForText(page, /No plan is available.* up to five per second/);
+  } finally {
+    await Promise.all([holderId, waiterId].map((id) => sendRequest("admin", "DELETE", `/v1/queries/${id}`)));
   }
 });
 

@@ -14,7 +14,11 @@ class MonitoringTest extends ClientTestBase {
     void passesBrowserTests() throws SQLException {
         client.execute(
                 "CREATE TABLE parcels (id int) WITH (shards = 8) DISTRIBUTED BY (id)",
-                "INSERT INTO parcels SELECT generate_series(1, 100)");
+                "INSERT INTO parcels SELECT generate_series(1, 100)",
+                "CREATE TEAM claims",
+                "CREATE TEAM damages WITH (thread_limit = 1)",
+                "CREATE USER claims_head TEAM claims SUPERUSER",
+                "CREATE USER damages_head TEAM damages SUPERUSER");
         BrowserTests.assertPasses(
                 "console.test.js",
                 Map.of("CLUSTER_DIRECTORY", cluster.getDirectory().toString()));

@@ -110,12 +110,14 @@ final class ConsoleResource {
         boolean showsProfile = profile != null
                 && (identity.isAdministrator()
                         || profile.scannedTableIds().stream().allMatch(access::canReadTable));
+        ClusterReader.TicketOwner blocker = ticket.queueStatus() == null
+                ? null
+                : reader.findTicketOwner(ticket.queueStatus().blockedByTicketId());
         return tickets.formatTicket(ticket)
+                .put("blocked_by_team", blocker == null ? null : blocker.team())
                 .put(
-                        "blocked_by_team",
-                        ticket.queueStatus() == null
-                                ? null
-                                : reader.findTeamOfTicket(ticket.queueStatus().blockedByTicketId()))
+                        "is_blocker_visible",
+                        blocker != null && identity.canSeeStatement(blocker.team(), blocker.isPrivileged()))
                 .putPOJO("profile", showsProfile ? profile : null);
     }
 
@@ -143,6 +145,7 @@ final class ConsoleResource {
         if (team == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "team \"%s\" does not exist".formatted(name));
         }
+        monitor.awaitNewValue();
         return team;
     }
 

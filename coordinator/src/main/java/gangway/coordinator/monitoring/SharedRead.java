@@ -19,7 +19,7 @@ public final class SharedRead<T> {
     private long readStartNanos;
     private volatile @Nullable T latestValue;
 
-    /** {@code reader} may block for any time; only one call is outstanding. */
+    /** {@code reader} may block for any time. Apart from {@link #awaitNewValue}, only one call is outstanding. */
     public SharedRead(Supplier<T> reader) {
         this.reader = reader;
     }
@@ -27,6 +27,14 @@ public final class SharedRead<T> {
     /** Blocks, and fails with SQLSTATE 57P03 if the managers do not answer. */
     T getFreshValue() {
         return ClusterReader.awaitReply(refreshIfDue(), MANAGER_TIMEOUT);
+    }
+
+    /** Like {@link #getFreshValue}, with a read that starts now, so that later calls see the caller's change. */
+    public void awaitNewValue() {
+        synchronized (this) {
+            currentRead = null;
+        }
+        var _ = getFreshValue();
     }
 
     /** Returns the previous value, if there is one, when the managers are slow or have no leader. */

@@ -83,10 +83,13 @@ public final class ClusterReader {
         return hash == 0 || hash == request.hashStatement();
     }
 
-    /** Returns the team of any ticket, which is no secret, or null if the ticket does not exist. */
-    public @Nullable String findTeamOfTicket(long ticketId) {
+    /** The facts about any ticket that are no secret. */
+    public record TicketOwner(String team, boolean isPrivileged) {}
+
+    /** Returns null if the ticket does not exist. */
+    public @Nullable TicketOwner findTicketOwner(long ticketId) {
         return readTickets(new ReadRequest.GetTicket(ticketId)).tickets().stream()
-                .map(Ticket::team)
+                .map(ticket -> new TicketOwner(ticket.team(), ticket.isPrivileged()))
                 .findFirst()
                 .orElse(null);
     }
@@ -99,7 +102,17 @@ public final class ClusterReader {
     /** Runs a {@link ReadRequest.SearchTickets}. A null {@code team} means every team that {@code identity} may see. */
     public List<Ticket> searchTickets(@Nullable String team, TicketState state, int maxCount, Identity identity) {
         String searchedTeam = team == null && !identity.isAdministrator() ? identity.team() : team;
-        return filterVisible(readTickets(new ReadRequest.SearchTickets(searchedTeam, state, maxCount)), identity);
+        if (searchedTeam != null && !identity.canSeeStatement(searchedTeam, /* isPrivileged= */ false)) {
+            return List.of();
+        }
+        // The managers also return the team's privileged tickets, which may be hidden.
+        for (int readCount = maxCount; ; readCount *= 2) {
+            ReadResult.Tickets page = readTickets(new ReadRequest.SearchTickets(searchedTeam, state, readCount));
+            List<Ticket> visible = filterVisible(page, identity);
+            if (visible.size() >= maxCount || page.tickets().size() < readCount) {
+                return visible.subList(0, Math.min(maxCount, visible.size()));
+            }
+        }
     }
 
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */

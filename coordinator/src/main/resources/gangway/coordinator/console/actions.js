@@ -7,6 +7,10 @@ import { createElement } from "./dom.js";
 const TOAST_DURATION_MILLIS = 8000;
 const toast = /** @type {HTMLElement} */ (document.getElementById("toast"));
 let toastTimer = 0;
+let actionCount = 0;
+
+/** Returns the number of actions that have ended, each of which may have outdated a page. */
+export const getActionCount = () => actionCount;
 
 /** Makes the current page read its data again. */
 export function requestRefresh() {
@@ -24,6 +28,7 @@ async function runAction(action) {
       (isOutcomeUnknown ? "This change may still take effect: " : "") + /** @type {Error} */ (error).message;
     toast.className = isOutcomeUnknown ? "banner warning" : "banner bad";
   }
+  actionCount++;
   toast.hidden = false;
   clearTimeout(toastTimer);
   toastTimer = window.setTimeout(() => (toast.hidden = true), TOAST_DURATION_MILLIS);

@@ -45,8 +45,9 @@ async function sendRequest(path, options = {}) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     ...(IS_LOCAL_CLUSTER && localOptions),
     ...options,
-  }).catch(() => {
-    throw new ApiError(HTTP_UNAVAILABLE, "the coordinator is not answering");
+  }).catch((error) => {
+    const otherCause = error.name === "TimeoutError" ? ", or is waiting for the managers" : "";
+    throw new ApiError(HTTP_UNAVAILABLE, `the coordinator is not answering${otherCause}`);
   });
   const serverTime = response.headers.get("Server-Time-Millis");
   clockOffsetMillis = serverTime === null ? clockOffsetMillis : Number(serverTime) - Date.now();
@@ -86,7 +87,7 @@ export const fetchQueueHeads = () => sendRequest(formatPath("queue-heads"));
 /** @type {(criteria: Record<string, string | number | null>) => Promise<Ticket[]>} */
 export const fetchTickets = (criteria) => sendRequest(formatPath("tickets", criteria));
 
-/** @type {(id: string) => Promise<Ticket & { profile: QueryProfile | null, blocked_by_team: string | null }>} */
+/** @type {(id: string) => Promise<Ticket & { profile: QueryProfile | null, blocked_by_team: string | null, is_blocker_visible: boolean }>} */
 export const fetchTicket = (id) => sendRequest(formatPath("ticket", { id }));
 
 /** @type {(ticketId: number) => Promise<Ticket>} */

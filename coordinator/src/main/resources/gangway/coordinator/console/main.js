@@ -33,7 +33,7 @@ function createPage(fragment, identity) {
     case "teams":
       return name ? createTeamPage(identity, name) : createTeamsPage(identity);
     case "queries":
-      return name ? createQueryPage(identity, name) : createTicketCard(null);
+      return name ? createQueryPage(name) : createTicketCard(null);
     case "nodes":
       return createNodesPage();
     default:

@@ -1,6 +1,6 @@
 // The page of one ticket.
 
-/** @import { Identity, Page, QueryProfile, StageProgress, Ticket, WorkerLoad } from "./types.js" */
+/** @import { Page, QueryProfile, StageProgress, WorkerLoad } from "./types.js" */
 /** @import { HeatMapRow } from "./heat-map.js" */
 import { createCancelButton } from "./actions.js";
 import { fetchCluster, fetchTicket } from "./api.js";
@@ -19,11 +19,8 @@ import { formatBytes, formatCount, formatDuration, formatQuantity, sumBy } from 
 import { HeatMap } from "./heat-map.js";
 import { formatRunTime, formatWait } from "./ticket-card.js";
 
-/**
- * @param {Ticket & { profile: QueryProfile | null, blocked_by_team: string | null }} ticket
- * @param {Identity} identity
- */
-function createSummary(ticket, identity) {
+/** @param {Awaited<ReturnType<typeof fetchTicket>>} ticket */
+function createSummary(ticket) {
   const { blocked_by_ticket_id: blockerId, blocked_by_team: blockerTeam } = ticket;
   // The managers learn the CPU time only from a release, which a running or cancelled ticket has not had.
   const cpuMillis = Math.max(
@@ -54,7 +51,7 @@ function createSummary(ticket, identity) {
           createDiv(
             "",
             "Blocked by ticket ",
-            identity.isAdministrator || blockerTeam === identity.team ? createTicketLink(blockerId) : String(blockerId),
+            ticket.is_blocker_visible ? createTicketLink(blockerId) : String(blockerId),
             " of team ",
             createTeamLink(blockerTeam),
           ),
@@ -113,7 +110,7 @@ function createStageTable(stages) {
       createNumberColumn("CPU time", (stage) => formatDuration(stage.cpuNanos / 1e6)),
       createNumberColumn("Longest task", (stage) => formatDuration(stage.longestTaskNanos / 1e6)),
     ],
-    "No plan is available. A coordinator has the plans of its unfinished queries, and of recent ones that ran for at least 1 s.",
+    "No plan is available. A coordinator has the plans of its unfinished queries, of recent ones that ran for a minute, and of up to five per second that ran for 1 s. A plan is shown only to users with SELECT on its tables.",
   );
 }
 
@@ -132,8 +129,8 @@ function createVectorRow({ vector: { runs } }, workers, threadLimit) {
   };
 }
 
-/** @type {(identity: Identity, ticketId: string) => Page} */
-export function createQueryPage(identity, ticketId) {
+/** @type {(ticketId: string) => Page} */
+export function createQueryPage(ticketId) {
   const summary = createDiv("stack");
   const stages = createDiv("");
   const vector = new HeatMap("team limit");
@@ -146,7 +143,7 @@ export function createQueryPage(identity, ticketId) {
     async refresh() {
       const [ticket, { teams, workers }] = await Promise.all([fetchTicket(ticketId), fetchCluster()]);
       const { profile } = ticket;
-      updateChildren(summary, ...createSummary(ticket, identity));
+      updateChildren(summary, ...createSummary(ticket));
       updateChildren(stages, createStageTable(profile?.stages ?? []));
       vectorCard.hidden = !profile;
       planCard.hidden = !profile?.planLines.length;

@@ -1,7 +1,7 @@
 // The searchable list of tickets.
 
 /** @import { Column, Page, Ticket } from "./types.js" */
-import { createCancelButton, requestRefresh } from "./actions.js";
+import { createCancelButton, getActionCount, requestRefresh } from "./actions.js";
 import { fetchTickets, getServerTimeMillis } from "./api.js";
 import {
   createBadge,
@@ -18,13 +18,19 @@ import { formatCount, formatDuration } from "./format.js";
 /** Equals the page size of TicketSearch. */
 const PAGE_SIZE = 100;
 
-/** @type {(ticket: Ticket) => string} */
-export const formatWait = (ticket) =>
-  formatDuration(
-    (ticket.finished_at === null ? getServerTimeMillis() : Date.parse(ticket.finished_at)) -
-      Date.parse(ticket.submitted_at) -
-      ticket.run_ms,
-  );
+/** A search of the history is repeated at this interval while it shows an unfinished ticket. */
+const SEARCH_INTERVAL_MILLIS = 10_000;
+
+/** @param {Ticket} ticket */
+export function formatWait(ticket) {
+  const submittedMillis = Date.parse(ticket.submitted_at);
+  // A write finishes only with its transaction, so the time after its only attempt is no wait.
+  if (ticket.admitted_at !== null && ticket.attempt === 1 && ticket.position === null) {
+    return formatDuration(Date.parse(ticket.admitted_at) - submittedMillis);
+  }
+  const endMillis = ticket.finished_at === null ? getServerTimeMillis() : Date.parse(ticket.finished_at);
+  return formatDuration(endMillis - submittedMillis - ticket.run_ms);
+}
 
 /** @type {(ticket: Ticket) => string} */
 export const formatRunTime = (ticket) => (ticket.admitted_at === null ? "–" : formatDuration(ticket.run_ms));
@@ -66,6 +72,8 @@ export function createTicketCard(team) {
   const criteria = new URLSearchParams(location.hash.split("?")[1]);
   /** @type {string | null} */
   let shownCriteria = null;
+  let shownActionCount = 0;
+  let nextSearchMillis = Infinity;
 
   /** @type {(name: string, value: string) => void} */
   function setCriterion(name, value) {
@@ -106,10 +114,12 @@ export function createTicketCard(team) {
       const [text, time, seconds] = ["text", "time", "seconds"].map((name) => criteria.get(name) || null);
       const page = Number(criteria.get("page"));
       const requestedCriteria = String(criteria);
-      // Such a search reads the whole history from the managers, so the timer does not repeat it.
+      // Such a search reads the whole history from the managers, so the timer rarely repeats it.
       const readsHistory =
         !["running", "queued"].includes(state) && (state === "all" || text || time || seconds || page);
-      if (readsHistory && shownCriteria === requestedCriteria) {
+      const actionCount = getActionCount();
+      const isCurrent = shownActionCount === actionCount && performance.now() < nextSearchMillis;
+      if (readsHistory && shownCriteria === requestedCriteria && isCurrent) {
         return;
       }
       const tickets = await fetchTickets({
@@ -121,6 +131,10 @@ export function createTicketCard(team) {
         page,
       });
       shownCriteria = requestedCriteria;
+      shownActionCount = actionCount;
+      nextSearchMillis = tickets.some((ticket) => ticket.finished_at === null)
+        ? performance.now() + SEARCH_INTERVAL_MILLIS
+        : Infinity;
       /** @type {(label: string, target: number) => HTMLElement} */
       const createPageButton = (label, target) =>
         createElement("button", { onclick: () => setCriterion("page", String(target)) }, label);
