@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view gives another team its own rows, and nothing else. */
 class ViewSecurityTest extends ClientTestBase {
@@ -102,6 +103,20 @@ class ViewSecurityTest extends ClientTestBase {
                             + " WHERE note <> 'secret' OR to_char((SELECT max(day) FROM sales.guesses), 'YYYY') > note",
                     "2");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "View barriers: a removed row's date beyond the range of timestamp fails the reader's conversion",
+            withExceptions = AssertionError.class)
+    void convertsNoDateOfAFilteredRow() throws SQLException {
+        client.execute(
+                "CREATE TABLE finance.days AS SELECT 1 AS id, date '5000000-01-01' AS day",
+                "CREATE VIEW visible_days AS SELECT * FROM finance.days p WHERE " + IS_VISIBLE);
+
+        assertThat(client.startStatement("SELECT id FROM visible_days WHERE to_char(day, 'YYYY') = '2000'")
+                        .join())
+                .isEqualTo("00000");
     }
 
     @Test
