@@ -2,17 +2,16 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
-import gangway.coordinator.backup.BackupManifest;
-import gangway.coordinator.backup.BackupTable;
+import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -232,19 +231,20 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
     }
 
     @Test
-    void restoresNoTableForADroppedOwner() throws SQLException {
+    void restoresNoTableForADroppedOwner(@TempDir Path directory) throws SQLException {
         client.execute(expandNames("CREATE TABLE #s.lost (id int); ALTER TABLE #s.lost OWNER TO #interns"));
-        String manifest = client.queryRows("SELECT gangway_export_manifest()").getFirst();
-        BackupTable table = Iterables.find(
-                BackupManifest.fromBytes(Base64.getDecoder().decode(manifest)).tables(),
-                candidate -> candidate.attributes().owner().equals(prefix + "interns"));
-        String restoreSql = "SELECT gangway_import_table('%s', %s, '%ss', 'lost')"
-                .formatted(manifest, table.definition().id(), prefix);
-        client.execute(expandNames("DROP TABLE #s.lost"), restoreSql);
+        String url = "postgresql://admin@127.0.0.1:%s/gangway".formatted(getSqlPort(0));
+        Path backup = directory.resolve("backup");
+        Object[] restore = {"restore", "--directory", backup, "--url", url, "--table", prefix + "s.lost"};
+        GangwayCommand.runGangway("backup", "--directory", backup, "--url", url).requireSuccess();
+        client.execute(expandNames("DROP TABLE #s.lost"));
+        GangwayCommand.runGangway(restore).requireSuccess();
 
         client.execute(expandNames("DROP TABLE #s.lost; DROP TEAM #interns"));
 
-        client.assertError("42704", restoreSql);
+        assertThat(GangwayCommand.runGangway(restore).output())
+                .contains(expandNames("team \"#interns\" does not exist"));
+        client.assertError("42P01", expandNames("TABLE #s.lost"));
     }
 
     @Test
