@@ -27,5 +27,4 @@ The last commit still grows with the definitions: 64 bytes per column instead of
 
 ## Cost
 
-One commit per table. Until the last commit, the rows of a team that does not exist yet count for the `storage_limit` of
-the administrator's team.
+One commit per table.

@@ -14,13 +14,13 @@ An existing team kept its `storage_limit` although the team was unlimited in the
 
 ## Fix
 
-It passes `UNLIMITED_BYTES`. The managers still check a commit against the limit that precedes it, so a restore that
-exceeds the team's previous limit fails with 53100, which names that limit.
+It passes `UNLIMITED_BYTES`. That alone was not enough: the managers check a commit against the limit that precedes it, so
+the team's previous limit still refused the rows, as in 0.4.0. The restore's `AlterTeam` now waives that check.
 
 ## Test
 
-`BackupLimitsTest.restoresTeamSettingsAsFarAsTheWorkersAllow`.
+`BackupLimitsTest.restoresTeamSettingsAsFarAsTheWorkersAllow` and `restoresRowsBeyondTheStorageLimitsOfTheTarget`.
 
 ## Cost
 
-None.
+`AlterTeam` has a new last field, which is false in released logs.

@@ -82,6 +82,28 @@ class BackupLimitsTest {
         }
     }
 
+    @Test
+    void restoresRowsBeyondTheStorageLimitsOfTheTarget() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql(
+                    "CREATE TEAM finance WITH (storage_limit = '5GB')",
+                    "CREATE TABLE charges AS SELECT md5(n::text) FROM generate_series(1, 200000) n",
+                    "ALTER TABLE charges OWNER TO finance");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql(
+                    "DROP TABLE charges",
+                    "ALTER TEAM finance SET (storage_limit = '1MB')",
+                    "ALTER TEAM admin SET (storage_limit = '1MB')");
+
+            assertFailure(runCommand("restore", cluster, "admin", directory, "--table", "charges"), "53100");
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+
+            assertThat(cluster.queryRows("SELECT count(*) FROM charges")).containsExactly("200000");
+            assertThat(cluster.queryRows("SELECT team FROM gangway.teams WHERE stored_bytes > 0"))
+                    .containsExactly("finance");
+        }
+    }
+
     /** The statistics of 40,000 columns exceed the commit limit of a manager with 256 MiB. */
     @Test
     void restoresMoreColumnsThanOneCommitCanFill() throws Exception {

@@ -182,7 +182,12 @@ public sealed interface CatalogChange {
         }
     }
 
-    record AlterTeam(String name, TeamOptions options) implements MembershipChange {}
+    /** With {@code waivesStorageLimit}, which a restore sets, the same commit may exceed the team's {@code storage_limit}. */
+    record AlterTeam(String name, TeamOptions options, boolean waivesStorageLimit) implements MembershipChange {
+        public AlterTeam(String name, TeamOptions options) {
+            this(name, options, false);
+        }
+    }
 
     record SetTeamPaused(String name, boolean isPaused) implements MembershipChange {}
 

@@ -20,7 +20,7 @@ final class MembershipEditor {
     void applyChange(CatalogChange.MembershipChange change) {
         switch (change) {
             case CatalogChange.CreateTeam create -> createTeam(create);
-            case CatalogChange.AlterTeam(String name, TeamOptions options) -> {
+            case CatalogChange.AlterTeam(String name, TeamOptions options, boolean _) -> {
                 Team team = requireTeam(name);
                 putTeam(new Team(
                         name,

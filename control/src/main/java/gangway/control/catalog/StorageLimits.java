@@ -24,6 +24,11 @@ public final class StorageLimits {
                 growingTeams.add(table.attributes().owner());
             }
         }
+        for (CatalogChange change : changes) {
+            if (change instanceof CatalogChange.AlterTeam alter && alter.waivesStorageLimit()) {
+                growingTeams.remove(alter.name());
+            }
+        }
         growingTeams.forEach(team -> checkTeam(team, base, result, 0));
     }
 

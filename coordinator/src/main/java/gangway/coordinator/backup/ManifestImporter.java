@@ -59,18 +59,13 @@ final class ManifestImporter {
 
     /** Creates the temporary table that receives the rows of {@code table}, and returns its name. */
     String stageTable(BackupTable table) {
-        String team = access.identity().team();
         if (!transaction.getCatalog().hasSchema(temporarySchema)) {
-            transaction.addChange(new CatalogChange.CreateSchema(temporarySchema, team));
+            transaction.addChange(new CatalogChange.CreateSchema(
+                    temporarySchema, access.identity().team()));
         }
-        // The rows count for the storage_limit of their final owner, if that exists already.
-        String owner = table.attributes().owner();
         QualifiedName name = getStagedName(table);
-        importTable(
-                table.definition(),
-                name,
-                new ObjectAttributes(
-                        transaction.getCatalog().teams().containsKey(owner) ? owner : team, Map.of(), Map.of()));
+        // The owner is no team, so that no storage_limit applies.
+        importTable(table.definition(), name, new ObjectAttributes(temporarySchema, Map.of(), Map.of()));
         return name.name();
     }
 
@@ -121,7 +116,7 @@ final class ManifestImporter {
                 settings.queueOrder(),
                 requireNonNullElse(settings.storageLimitBytes(), TeamOptions.UNLIMITED_BYTES));
         transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
-        transaction.addChange(new CatalogChange.AlterTeam(team.name(), options));
+        transaction.addChange(new CatalogChange.AlterTeam(team.name(), options, /* waivesStorageLimit= */ true));
         transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));
         transaction.addChange(new CatalogChange.AllowSchemaCreation(team.name(), team.canCreateSchemas()));
     }
