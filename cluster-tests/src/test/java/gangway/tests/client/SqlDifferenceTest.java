@@ -56,6 +56,38 @@ class SqlDifferenceTest extends ClientTestBase {
                 "SELECT (SELECT count(*) FROM lines l WHERE l.id <> o.id AND 10 / quantity > 1) FROM orders o WHERE id % 2 = 0");
     }
 
+    @Test
+    void regclassLiteralOfAViewIgnoresTheReadersSearchPath() throws SQLException {
+        client.execute(
+                "CREATE VIEW named AS SELECT 'lines'::regclass::text AS name, '0'::regclass::int AS zero",
+                "CREATE SCHEMA other",
+                "CREATE TABLE other.lines (id int)",
+                "SET search_path = other");
+
+        client.assertRows("TABLE public.named", "public.lines|0");
+    }
+
+    @Test
+    void regclassLiteralFollowsARenameOfATableThatTheViewReads() throws SQLException {
+        client.execute(
+                "CREATE TABLE counted (id int)",
+                "CREATE VIEW counts AS SELECT 'counted'::regclass::text, count(*) FROM counted",
+                "ALTER TABLE counted RENAME TO \"Re\"\"named\"");
+
+        client.assertRows("TABLE counts", "\"Re\"\"named\"|0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ22: a regclass literal is not a dependency", withExceptions = AssertionError.class)
+    void regclassLiteralFollowsARenameOfAnyTable() throws SQLException {
+        client.execute(
+                "CREATE TABLE mentioned (id int)",
+                "CREATE VIEW mention AS SELECT 'mentioned'::regclass::text",
+                "ALTER TABLE mentioned RENAME TO moved");
+
+        assertSucceeds("TABLE mention");
+    }
+
     private void assertSucceeds(String sql) {
         assertThatCode(() -> client.queryRows(sql)).doesNotThrowAnyException();
     }

@@ -165,7 +165,8 @@ final class ExpressionAnalyzer {
             case Subscript subscript -> resolveSubscript(subscript);
             case Slice slice -> resolveSlice(slice);
             case FieldSelection selection -> resolveFieldSelection(selection);
-            case TypeCast cast -> new CastAnalyzer(this).analyzeCast(cast);
+            case TypeCast cast ->
+                new CastAnalyzer(this).analyzeCast(new TableAnalyzer(context, scope).qualifyRegclassLiteral(cast));
             case Collate collate -> resolveCollate(collate);
             case CaseExpression choice -> resolveCase(choice);
             case FunctionCall call -> new CallAnalyzer(context, scope).analyzeCall(call);

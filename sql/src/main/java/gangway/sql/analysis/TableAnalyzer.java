@@ -22,6 +22,7 @@ import gangway.sql.algebra.ViewBarriers;
 import gangway.sql.analysis.FromAnalyzer.Source;
 import gangway.sql.syntax.FromItem;
 import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SqlExpression;
 import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of tables, views and {@code WITH} items. */
@@ -105,6 +110,42 @@ final class TableAnalyzer {
     }
 
     Relation resolveRelation(gangway.sql.syntax.ObjectName name) {
+        ViewDefinition view = scope.view();
+        Relation relation =
+                findRelation(name, writtenName -> view == null ? writtenName : view.findDependency(writtenName));
+        if (relation == null) {
+            throw SqlText.createError(
+                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", name.position());
+        }
+        return relation;
+    }
+
+    /** Returns {@code cast} with a qualified name if it is a view's {@code 'name'::regclass}, which ignores the reader's path. */
+    SqlExpression.TypeCast qualifyRegclassLiteral(SqlExpression.TypeCast cast) {
+        ViewDefinition view = scope.view();
+        if (view == null
+                || !cast.type().name().equals("regclass")
+                || cast.type().isArray()
+                || !(cast.operand() instanceof SqlExpression.Literal literal)
+                || literal.kind() != SqlExpression.LiteralKind.STRING
+                || literal.text().matches("-?\\d+")) {
+            return cast;
+        }
+        Relation relation = findRelation(
+                SqlParser.parseQualifiedName(literal.text()),
+                writtenName -> Objects.requireNonNullElse(view.findDependency(writtenName), writtenName));
+        if (relation == null) {
+            return cast;
+        }
+        String text = Stream.of(relation.name().schema(), relation.name().name())
+                .map(part -> '"' + part.replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining("."));
+        return new SqlExpression.TypeCast(
+                new SqlExpression.Literal(literal.kind(), text, literal.position()), cast.type(), cast.position());
+    }
+
+    private @Nullable Relation findRelation(
+            gangway.sql.syntax.ObjectName name, Function<QualifiedName, @Nullable QualifiedName> currentNames) {
         List<String> schemas = scope.searchPath();
         if (name.getQualifier() != null) {
             schemas = List.of(name.getQualifier());
@@ -112,16 +153,13 @@ final class TableAnalyzer {
             schemas = QueryNodes.concatenate(List.of(SYSTEM_SCHEMA), schemas);
         }
         for (String schema : schemas) {
-            QualifiedName writtenName = new QualifiedName(schema, name.getName());
-            QualifiedName currentName =
-                    scope.view() == null ? writtenName : scope.view().findDependency(writtenName);
+            QualifiedName currentName = currentNames.apply(new QualifiedName(schema, name.getName()));
             Relation relation = currentName == null ? null : context.relations.apply(currentName);
             if (relation != null) {
                 return relation;
             }
         }
-        throw SqlText.createError(
-                SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", name.position());
+        return null;
     }
 
     /** Returns the virtual table that implements a function without arguments, such as {@code pg_get_keywords}. */
