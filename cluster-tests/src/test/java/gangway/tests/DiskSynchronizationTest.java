@@ -12,9 +12,13 @@ import gangway.node.NodeConfig;
 import gangway.node.options.StartupException;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
+import gangway.worker.query.AuditLog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -54,6 +58,24 @@ final class DiskSynchronizationTest {
                     .contains(directory, directory.resolve("quarantine"));
         }
         assertThat(directory.resolve("quarantine/1_0_7.segment")).hasContent("rows");
+    }
+
+    @Test
+    void workerSynchronizesItsAuditLogWhileItIsOpen() throws Exception {
+        Path file = directory.resolve("reservations.jsonl");
+        CountDownLatch synchronization = new CountDownLatch(1);
+        try (RecordingStream events = new RecordingStream()) {
+            events.enable("jdk.FileForce").withoutThreshold();
+            events.onEvent("jdk.FileForce", event -> {
+                if (file.toString().equals(event.getString("path"))) {
+                    synchronization.countDown();
+                }
+            });
+            events.startAsync();
+            try (AuditLog _ = new AuditLog(file)) {
+                assertThat(synchronization.await(1, TimeUnit.MINUTES)).isTrue();
+            }
+        }
     }
 
     @Test

@@ -1,10 +1,15 @@
 package gangway.worker.query;
 
+import gangway.columnar.DiskFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,12 +17,22 @@ import org.slf4j.LoggerFactory;
 public final class AuditLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
+    /** Lines are synchronized in the background, because a reservation must not wait for the disk. */
+    private static final long SYNC_INTERVAL_MILLIS = 1000;
+
+    private final Path path;
     private final OutputStream output;
+    private final AtomicBoolean hasUnsyncedLines = new AtomicBoolean();
+    private final ScheduledExecutorService syncExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("audit-sync").daemon().factory());
 
     /** Opens the log and records the start, which implies the release of every earlier reservation. */
     public AuditLog(Path path) throws IOException {
+        this.path = path;
         output = new FileOutputStream(path.toFile(), true);
+        DiskFiles.syncPath(path.toAbsolutePath().resolveSibling("."));
         appendEvent("start", 0, 0, "", 0);
+        var _ = syncExecutor.scheduleWithFixedDelay(this::syncLines, 0, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Writes without buffering, so that the line survives a kill. A full disk does not stop queries. */
@@ -27,6 +42,7 @@ public final class AuditLog implements AutoCloseable {
                 + ", \"grant_index\": " + grantIndex + "}\n";
         try {
             output.write(line.getBytes(StandardCharsets.UTF_8));
+            hasUnsyncedLines.set(true);
         } catch (IOException exception) {
             LOG.error("Could not append {} to the audit log: {}", line.strip(), exception.toString());
         }
@@ -34,7 +50,19 @@ public final class AuditLog implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        syncExecutor.close();
+        syncLines();
         output.close();
+    }
+
+    private void syncLines() {
+        try {
+            if (hasUnsyncedLines.getAndSet(false)) {
+                DiskFiles.syncPath(path);
+            }
+        } catch (IOException exception) {
+            LOG.error("Could not synchronize the audit log {}: {}", path, exception.toString());
+        }
     }
 
     private static String escapeJson(String text) {
