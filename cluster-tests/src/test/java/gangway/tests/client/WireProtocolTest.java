@@ -158,6 +158,26 @@ class WireProtocolTest extends ClientTestBase {
         assertThat(wire.readReplies()).containsExactly("1", "E:22P03", "Z:I");
     }
 
+    @Test
+    void failsOnlyTheRequestOfAFunctionCall() throws IOException {
+        wire.runQuery("BEGIN; SAVEPOINT before_call");
+        wire.sendMessage('F', 957, NONE, NONE, NONE);
+        assertThat(wire.readReplies()).containsExactly("E:0A000", "Z:E");
+        assertThat(wire.runQuery("ROLLBACK TO before_call; COMMIT")).containsExactly("C:ROLLBACK", "C:COMMIT", "Z:I");
+    }
+
+    @Test
+    void reportsAnOversizedMessageToAClientThatSendsItWhole() throws IOException {
+        byte[] chunk = new byte[1 << 20];
+        int chunkCount = 257;
+        wire.sendFields('Q', Integer.BYTES + chunkCount * chunk.length);
+        for (int index = 0; index < chunkCount; index++) {
+            wire.sendFields(chunk);
+        }
+        wire.sendMessage('S');
+        assertThat(wire.readReplies()).containsExactly("E:08P01");
+    }
+
     @ParameterizedTest
     @CsvSource({"Q, 3", "Q, -1", "Q, 2147483647", "?, 4"})
     void disconnectsAfterAnInvalidHeader(char type, int length) throws IOException {

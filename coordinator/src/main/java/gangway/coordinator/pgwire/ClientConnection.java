@@ -14,6 +14,8 @@ final class ClientConnection implements SessionClient {
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
     /** The time in which a terminated connection may still send its error. */
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
+    /** The time in which a client may finish sending a message that was refused for its length. */
+    private static final Duration DISCARD_TIMEOUT = Duration.ofMinutes(1);
     /** Shorter requests are not monitored, which saves a thread and a hand-over for each. */
     private static final Duration READ_AHEAD_DELAY = Duration.ofMillis(500);
 
@@ -22,7 +24,7 @@ final class ClientConnection implements SessionClient {
     private final MessageWriter writer;
     private volatile @Nullable Session session;
     private volatile @Nullable SqlError terminationError;
-    /** Applies before the session opens and after it is terminated. */
+    /** Applies before the session opens and after it is terminated or closed. */
     private volatile long closeDeadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
 
     ClientConnection(ClientSocket socket) {
@@ -53,6 +55,14 @@ final class ClientConnection implements SessionClient {
             reader.releaseMessage();
         }
         socket.closeOutput();
+        if (reader.hasOversizedMessage()) {
+            // Closing now would fail the client's write with a broken pipe, before the client reads the error.
+            if (session != null) {
+                closeDeadlineNanos = System.nanoTime() + DISCARD_TIMEOUT.toNanos();
+                session = null;
+            }
+            reader.discardInput();
+        }
     }
 
     void sendFatalError(SqlError error) {

@@ -28,6 +28,7 @@ final class MessageReader {
     private SessionMemory.@Nullable Allocation messageAllocation;
     private SessionMemory.@Nullable Allocation bufferAllocation;
     private ByteBuffer buffer = allocateEmpty(IDLE_BUFFER_BYTES);
+    private boolean hasOversizedMessage;
 
     MessageReader(ClientSocket socket) {
         this.socket = socket;
@@ -59,6 +60,19 @@ final class MessageReader {
             }
             messageAllocation.close();
             messageAllocation = null;
+        }
+    }
+
+    /** Returns whether a message was refused for its length, so that the client may still be sending it. */
+    boolean hasOversizedMessage() {
+        return hasOversizedMessage;
+    }
+
+    /** Discards all input, and throws {@link ClientDisconnectedException} at its end. */
+    void discardInput() {
+        byte[] discardedBytes = new byte[MAX_UNCOUNTED_BYTES];
+        while (true) {
+            socket.readBytes(discardedBytes, 0, discardedBytes.length);
         }
     }
 
@@ -94,6 +108,7 @@ final class MessageReader {
         fillBuffer(Integer.BYTES);
         int length = buffer.getInt();
         if (length < Integer.BYTES || length > maxBytes) {
+            hasOversizedMessage = length > maxBytes;
             throw new FatalException(
                     SqlState.PROTOCOL_VIOLATION,
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));

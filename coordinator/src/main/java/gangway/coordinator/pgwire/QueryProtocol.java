@@ -3,6 +3,7 @@ package gangway.coordinator.pgwire;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.query.StatementResult;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * Dispatches the messages of an authenticated connection.
  *
- * <p>A request is one Query message, or the extended-query messages up to a Sync. It ends with ReadyForQuery, and
+ * <p>A request is one Query or FunctionCall message, or the extended-query messages up to a Sync. It ends with ReadyForQuery, and
  * outside a transaction block it is one transaction. After an error in an extended query, every message up to the next
  * Sync is discarded.
  */
@@ -70,7 +71,7 @@ final class QueryProtocol {
             isSkippingToSync = true;
         }
         session.suspendRequest();
-        if (message.getType() == 'Q' || message.getType() == 'S') {
+        if (message.getType() == 'Q' || message.getType() == 'F' || message.getType() == 'S') {
             isSkippingToSync = false;
             sendReadyForQuery();
         } else if (isSkippingToSync) {
@@ -96,7 +97,7 @@ final class QueryProtocol {
                 // The rest of a COPY that has already failed.
             }
             case 'F' ->
-                throw new FatalException(SqlState.FEATURE_NOT_SUPPORTED, "the FunctionCall message is not supported");
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "the FunctionCall message is not supported");
             default ->
                 throw new FatalException(
                         SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) message.getType());
