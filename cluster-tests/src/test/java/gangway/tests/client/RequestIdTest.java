@@ -239,6 +239,15 @@ class RequestIdTest extends ClientTestBase {
         client.assertRows("TABLE report", "5");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE draft RENAME TO report", "CREATE VIEW report AS SELECT n FROM Draft"})
+    void repeatFailsIfARelationDerivedFromItsTemporaryTableWouldHideAnother(String derivation) throws SQLException {
+        String script = setId + "; BEGIN; CREATE TEMP TABLE draft AS SELECT 5 AS n; " + derivation + "; COMMIT";
+        runScript(client, script);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+    }
+
     @Test
     void repeatSkipsItsTemporaryTable() throws SQLException {
         String script =

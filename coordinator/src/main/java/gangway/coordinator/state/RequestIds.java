@@ -18,6 +18,7 @@ import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.Relation;
 import gangway.sql.syntax.ObjectName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class RequestIds {
     private final Set<String> checkedIds = new HashSet<>();
     private final List<RetainedRead> retainedReads = new ArrayList<>();
     private final Set<String> temporaryNames = new HashSet<>();
+    private final Set<String> uncheckedTemporaryNames = new HashSet<>();
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
     private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
 
@@ -154,6 +156,12 @@ public final class RequestIds {
     /** Precedes the creation of a temporary relation. */
     public void recordTemporaryName(String name) {
         temporaryNames.add(name);
+        uncheckedTemporaryNames.add(name);
+    }
+
+    /** Returns the names of the temporary relations that the transaction has created or skipped. */
+    public Set<String> getTemporaryNames() {
+        return Collections.unmodifiableSet(temporaryNames);
     }
 
     /**
@@ -161,11 +169,11 @@ public final class RequestIds {
      * later statements would then read or change in its place.
      */
     public void checkSkippedTemporaryNames() {
-        if (temporaryNames.isEmpty()) {
+        if (uncheckedTemporaryNames.isEmpty()) {
             return;
         }
         session.synchronizeCatalog();
-        for (String name : temporaryNames) {
+        for (String name : uncheckedTemporaryNames) {
             Relation relation = session.getCatalogView().searchRelation(new ObjectName(List.of(name), 0));
             if (relation != null
                     && !CatalogView.isTemporarySchema(relation.name().schema())) {
@@ -176,7 +184,7 @@ public final class RequestIds {
                                         .formatted(name, relation.name())));
             }
         }
-        temporaryNames.clear();
+        uncheckedTemporaryNames.clear();
     }
 
     public void recordParameterTypes(String sql, List<DataType> types) {
@@ -255,6 +263,7 @@ public final class RequestIds {
     public void clearStatements() {
         log.clear();
         temporaryNames.clear();
+        uncheckedTemporaryNames.clear();
         parameterOidsByStatement.clear();
         statementCountsBySavepointId.clear();
     }
