@@ -1,5 +1,6 @@
 package gangway.control;
 
+import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -23,13 +24,18 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.manager.ManagerController;
 import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the managers' and the workers' sides of repair and file deletion against each other. */
 final class StorageProtocolTest {
@@ -296,6 +303,47 @@ final class StorageProtocolTest {
         assertDisksMatchCatalog();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "KC16: every replaced file is kept while a manager is down",
+            withExceptions = AssertionError.class)
+    void keepsAtMostOneOldCopyOfATableForAManagerThatIsDown() {
+        createTables(1);
+        int filesPerCopy = getWorker(0).files.size();
+        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+        for (int count = 0; count < 10; count++) {
+            writeTable(1, /* isCompaction= */ true);
+            fixture.advanceTime(10_000);
+        }
+
+        assertThat(getWorker(0).files).hasSizeLessThanOrEqualTo(2 * filesPerCopy);
+    }
+
+    /** A manager grants nothing while it applies an entry. CPU time excludes the waits of a loaded machine. */
+    @Test
+    @ExpectedToFail(value = "KC10: a huge commit is applied in one step", withExceptions = AssertionError.class)
+    void appliesAHugeCommitInShortSteps() {
+        int tableCount = 400_000;
+        List<CatalogChange> changes = LongStream.rangeClosed(1, tableCount)
+                .mapToObj(this::planTableCreation)
+                .toList();
+        coordinator.performEffects(
+                coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, List.of()));
+        fixture.advanceTime(2_000);
+        verify(getCatalog().tables().size() == tableCount, "the commit failed: %s", getLastError());
+
+        ManagerController follower = new ManagerController("follower", _ -> {}, _ -> {});
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long maxStepNanos = 0;
+        for (LogEntry entry : fixture.log) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            follower.applyEntry(entry, 0);
+            maxStepNanos = Math.max(maxStepNanos, threads.getCurrentThreadCpuTime() - startNanos);
+        }
+
+        assertThat(Duration.ofNanos(maxStepNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void keepsFilesOfASnapshotUntilItsReleaseOrTheEndOfItsLease(boolean isReleased) {
@@ -448,20 +496,16 @@ final class StorageProtocolTest {
     /** Creates tables with the ids from 1 to {@code tableCount}, and one row in each shard. */
     private void createTables(int tableCount) {
         List<Long> tableIds = LongStream.rangeClosed(1, tableCount).boxed().toList();
-        commitChanges(
-                Lists.transform(
-                        tableIds,
-                        tableId -> getCatalog()
-                                .planTableCreation(
-                                        new TableDefinition(
-                                                tableId,
-                                                new QualifiedName("public", "t" + tableId),
-                                                List.of(),
-                                                new Distribution.Unkeyed(SHARD_COUNT)),
-                                        "a")),
-                List.of());
+        commitChanges(Lists.transform(tableIds, this::planTableCreation), List.of());
         long writeId = openWrite();
         commitChanges(Lists.transform(tableIds, tableId -> storeFiles(tableId, writeId, false)), List.of(writeId));
+    }
+
+    private CatalogChange planTableCreation(long tableId) {
+        QualifiedName name = new QualifiedName("public", "t" + tableId);
+        return getCatalog()
+                .planTableCreation(
+                        new TableDefinition(tableId, name, List.of(), new Distribution.Unkeyed(SHARD_COUNT)), "a");
     }
 
     private void writeTable(long tableId, boolean isCompaction) {

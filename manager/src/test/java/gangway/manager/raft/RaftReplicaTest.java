@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RaftReplicaTest {
     private SimulatedGroup group;
@@ -41,6 +42,19 @@ final class RaftReplicaTest {
 
         leader.restart();
         assertAllMembersCatchUp();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KC5: a restarted member of three waits for both others",
+            withExceptions = AssertionError.class)
+    void commitsAfterARestartWithAnIntactDiskWhileOneOfThreeIsDown() {
+        startGroup(3);
+        followers.getLast().crash();
+        followers.getFirst().restart();
+        group.runFor(10_000);
+
+        assertThat(group.runFor(10_000)).isPositive();
     }
 
     @Test
