@@ -9,22 +9,27 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Runs queries on PostgreSQL and Gangway, and collects the differences. Thread-safe. */
 final class DifferentialReport {
     private static final int MAX_REPORTED_DIFFERENCE_COUNT = 20;
+
+    /** PostgreSQL's errors for the statements that the manual lists as accepted. */
+    private static final Pattern ACCEPTED_ERRORS =
+            Pattern.compile("are not allowed in FILTER|subquery uses ungrouped column|arguments to GROUPING must be");
 
     private final List<String> differences = new ArrayList<>();
     private final Multiset<String> oracleErrors = TreeMultiset.create();
     private int comparedCount;
     private int nonEmptyCount;
 
-    /** Returns whether the query was compared, which it is unless PostgreSQL rejects it. */
+    /** Returns whether the rows were compared, which it is unless PostgreSQL rejects it. */
     boolean compareQuery(Connection oracle, Connection gangway, String origin, String sql, boolean isOrdered) {
         QueryOutcome expected = QueryOutcome.executeSql(oracle, sql);
         Optional<String> difference = expected.isSuccess()
                 ? QueryOutcome.executeSql(gangway, sql).findDifference(expected, isOrdered)
-                : Optional.empty();
+                : findMissingError(gangway, sql, expected);
         synchronized (this) {
             difference.ifPresent(description -> differences.add("%s: %s%n%s".formatted(origin, description, sql)));
             if (expected.isSuccess()) {
@@ -35,6 +40,15 @@ final class DifferentialReport {
             }
         }
         return expected.isSuccess();
+    }
+
+    /** Only errors of analysis are compared, because those of execution depend on the plan. */
+    private static Optional<String> findMissingError(Connection gangway, String sql, QueryOutcome expected) {
+        return expected.sqlState().startsWith("42")
+                        && !ACCEPTED_ERRORS.matcher(expected.message()).find()
+                        && QueryOutcome.executeSql(gangway, sql).isSuccess()
+                ? Optional.of("succeeded, expected " + expected.message())
+                : Optional.empty();
     }
 
     synchronized int getComparedCount() {
