@@ -12,15 +12,31 @@ import java.util.function.IntToDoubleFunction;
  * @param threadLimit the most threads that the plan may need on one worker
  * @param avoidedWorkers workers that get a task only for a shard that has no other readable replica
  * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+ * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
  */
 public record ExecutionTarget(
-        DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, IntToDoubleFunction delayNanosByWorker) {
+        DataLayout layout,
+        int threadLimit,
+        Set<Integer> avoidedWorkers,
+        IntToDoubleFunction delayNanosByWorker,
+        boolean allowsRemoteWriters) {
+    public ExecutionTarget(
+            DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, IntToDoubleFunction delayNanosByWorker) {
+        this(layout, threadLimit, avoidedWorkers, delayNanosByWorker, false);
+    }
+
     public ExecutionTarget(DataLayout layout, int threadLimit) {
         this(layout, threadLimit, Set.of(), _ -> Double.NaN);
     }
 
     StageScheduler createScheduler() {
 
-        return new StageScheduler(layout, threadLimit, avoidedWorkers, delayNanosByWorker, ThreadLocalRandom.current());
+        return new StageScheduler(
+                layout,
+                threadLimit,
+                avoidedWorkers,
+                delayNanosByWorker,
+                allowsRemoteWriters,
+                ThreadLocalRandom.current());
     }
 }

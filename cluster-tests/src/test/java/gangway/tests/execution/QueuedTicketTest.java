@@ -9,6 +9,7 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -117,6 +118,56 @@ final class QueuedTicketTest {
 
         assertThat(cluster.queryRows("SELECT t < '%s' FROM times".formatted(submittedAt)))
                 .containsExactly("t");
+    }
+
+    @Test
+    void statementThatIsPlannedAgainRunsInItsFirstGrant() throws Exception {
+        createPausedTeam("narrow");
+        cluster.executeSql(
+                "ALTER TEAM narrow SET (thread_limit = 2)",
+                "CREATE TABLE copies (id integer) WITH (shards = 2) DISTRIBUTED BY (id)",
+                "CREATE TABLE unkeyed_copies (id integer)",
+                "GRANT INSERT ON copies, unkeyed_copies TO narrow");
+        // These rows move the shard that later inserts write.
+        submitStatement(
+                0,
+                "narrow",
+                "INSERT INTO unkeyed_copies SELECT generate_series(1, 140000) FROM narrow_orders WHERE id = 1");
+        List<String> prefixes = List.of("", "INSERT INTO copies ", "INSERT INTO unkeyed_copies ");
+        for (int index = 0; index < 90; index++) {
+            submitStatement(
+                    0,
+                    "narrow",
+                    prefixes.get(index % 3) + "SELECT id FROM narrow_orders WHERE id = " + index + PADDING);
+        }
+
+        resumeTeam("narrow", "succeeded|91");
+
+        assertThat(cluster.queryRows("SELECT DISTINCT attempt FROM gangway.tickets WHERE team = 'narrow'"))
+                .containsExactly("1");
+        assertThat(cluster.queryRows("SELECT count(*) FROM unkeyed_copies")).containsExactly("140030");
+    }
+
+    @Test
+    void grantedStatementDoesNotWaitForAnotherTeamsAnalyses() throws Exception {
+        createPausedTeam("sleeper");
+        createPausedTeam("loader");
+        for (int index = 0; index < 6; index++) {
+            submitStatement(0, "sleeper", "SELECT pg_sleep(600) FROM sleeper_orders WHERE id = 1" + PADDING.repeat(16));
+        }
+        cluster.executeSql("ALTER TEAM sleeper RESUME");
+        try {
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(
+                            "SELECT count(*) >= 4 FROM gangway.tickets WHERE team = 'sleeper' AND state = 'running'"))
+                    .containsExactly("t"));
+            for (int index = 0; index < 2; index++) {
+                submitStatement(0, "loader", "SELECT count(*) FROM loader_orders" + PADDING.repeat(25));
+            }
+
+            resumeTeam("loader", "succeeded|2");
+        } finally {
+            cluster.executeSql("CANCEL TICKETS WHERE team = 'sleeper'");
+        }
     }
 
     private void createPausedTeam(String team) throws SQLException {

@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import gangway.node.quota.ResourceOwner;
 import gangway.node.quota.SharedResource;
+import java.util.Set;
 
 /**
  * The memory of a detached statement's analysis and plan. It is never revoked: a queued statement without it discards its
@@ -13,13 +14,20 @@ final class AnalysisReservation {
 
     private final SharedResource.Account account;
     private final long capacityBytes;
+    private final String team;
+
+    /** The teams that have a statement above the capacity. All reservations share this concurrent set. */
+    private final Set<String> overcommittedTeams;
 
     /** The size of the latest analysis, even if that was discarded. */
     private long analysisBytes;
 
     private long reservedBytes;
+    private boolean isOvercommitted;
 
-    AnalysisReservation(SharedResource memory, String team) {
+    AnalysisReservation(SharedResource memory, Set<String> overcommittedTeams, String team) {
+        this.overcommittedTeams = overcommittedTeams;
+        this.team = team;
         account = memory.openAccount(new ResourceOwner(team, _ -> {}));
         capacityBytes = memory.getLimits().capacityBytes();
     }
@@ -30,15 +38,31 @@ final class AnalysisReservation {
         return tryReplaceReservation(byteCount, capacityBytes / 2);
     }
 
-    /** Returns whether a granted statement may repeat its analysis. It asks for no more than queued ones leave free. */
+    /**
+     * Returns whether a granted statement may repeat its analysis. It asks for no more than queued ones leave free. Another
+     * team's running statements may hold that, so one statement of each team may reserve up to twice the capacity in total.
+     */
     boolean tryReserveForGrant() {
-        return analysisBytes <= MAX_UNCOUNTED_RUNNING_BYTES
-                || tryReplaceReservation(Math.min(analysisBytes, capacityBytes / 3), capacityBytes);
+        long byteCount = Math.min(analysisBytes, capacityBytes / 3);
+        if (analysisBytes <= MAX_UNCOUNTED_RUNNING_BYTES || tryReplaceReservation(byteCount, capacityBytes)) {
+            return true;
+        }
+        if (overcommittedTeams.add(team)) {
+            isOvercommitted = tryReplaceReservation(byteCount, 2 * capacityBytes);
+            if (!isOvercommitted) {
+                overcommittedTeams.remove(team);
+            }
+        }
+        return isOvercommitted;
     }
 
     void releaseMemory() {
         account.release(reservedBytes);
         reservedBytes = 0;
+        if (isOvercommitted) {
+            isOvercommitted = false;
+            overcommittedTeams.remove(team);
+        }
     }
 
     private boolean tryReplaceReservation(long byteCount, long maxTotalBytes) {

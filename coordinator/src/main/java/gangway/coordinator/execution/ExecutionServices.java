@@ -9,6 +9,7 @@ import gangway.node.quota.SharedResource;
 import gangway.node.spool.SpoolSpace;
 import gangway.rpc.RpcEndpoint;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the queries of one coordinator share.
@@ -27,4 +28,5 @@ record ExecutionServices(
         DetachedAnalyzer detachedAnalyzer,
         PlanningQueue planningQueue,
         SharedResource analysisMemory,
+        Set<String> overcommittedTeams,
         Map<Long, Attempt> attempts) {}

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
@@ -36,7 +37,6 @@ final class PlanSelector {
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
     private boolean sharesThreads;
-    private boolean allowsMinimalVector = true;
 
     PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
@@ -65,16 +65,25 @@ final class PlanSelector {
     }
 
     private DistributedPlan callPlanner(Catalog catalog) {
+        return callPlanner(
+                catalog,
+                health.drawAvoidedWorkers(
+                        catalog.workers().size(), ThreadLocalRandom.current(), NodeTimer.readClockMillis()),
+                /* allowsRemoteWriters= */ false);
+    }
+
+    private DistributedPlan callPlanner(Catalog catalog, Set<Integer> avoidedWorkers, boolean allowsRemoteWriters) {
         long nowMillis = NodeTimer.readClockMillis();
         return work.planner()
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(catalog.getMaxVectorThreads(team), work.maxThreadsPerWorker()),
-                        health.drawAvoidedWorkers(catalog.workers().size(), ThreadLocalRandom.current(), nowMillis),
-                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis)));
+                        avoidedWorkers,
+                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
+                        allowsRemoteWriters));
     }
 
-    Demand getDemand() {
+    Demand getDemand(boolean allowsMinimalVector) {
         DistributedPlan current = requireNonNull(plan);
         long cpuNanos = current.estimatedCpuNanos();
         boolean isSmall = allowsMinimalVector
@@ -93,14 +102,30 @@ final class PlanSelector {
         return fitsGrant(resized.vector(), granted) ? resized : null;
     }
 
+    /**
+     * Like {@link #selectPlan}, for a statement that has discarded the plan of {@code granted}. An unconstrained plan would draw
+     * other workers, and later tickets would overtake the statement while it waits for another grant.
+     */
+    @Nullable
+    DistributedPlan restorePlan(Catalog catalog, ResourceVector granted) {
+        if (!usesUnavailableWorker(granted, catalog)) {
+            Set<Integer> otherWorkers = Arrays.stream(catalog.getLiveWorkers())
+                    .filter(worker -> granted.getThreads(worker) == 0)
+                    .boxed()
+                    .collect(Collectors.toSet());
+            DistributedPlan restored = callPlanner(catalog, otherWorkers, /* allowsRemoteWriters= */ true);
+            if (Arrays.stream(restored.vector().getWorkers()).noneMatch(otherWorkers::contains)) {
+                plan = restored;
+                sharesThreads = PlanResizer.countMinThreads(restored) > granted.getMaxThreads();
+                return PlanResizer.limitThreads(restored, granted);
+            }
+        }
+        return selectPlan(catalog, granted);
+    }
+
     /** Returns whether tasks of the latest selected plan take turns on the threads of its grant. */
     boolean sharesThreads() {
         return sharesThreads;
-    }
-
-    /** Makes later demands include a thread for each task, because the query is not as short as estimated. */
-    void forbidMinimalVector() {
-        allowsMinimalVector = false;
     }
 
     /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */

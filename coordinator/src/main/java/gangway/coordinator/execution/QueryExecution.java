@@ -80,6 +80,9 @@ final class QueryExecution implements Attempt.Listener {
     /** Null for local work. */
     private @Nullable PlanSelector plans;
 
+    /** False once the query has proved longer than estimated. Later demands then include a thread for each task. */
+    private boolean allowsMinimalVector = true;
+
     private volatile boolean holdsGrant;
     private @Nullable Attempt attempt;
 
@@ -113,7 +116,9 @@ final class QueryExecution implements Attempt.Listener {
         controlPlane = services.controlPlane();
         plans = createPlanSelector(specification, services);
         analysisMemory = new AnalysisReservation(
-                services.analysisMemory(), specification.request().team());
+                services.analysisMemory(),
+                services.overcommittedTeams(),
+                specification.request().team());
         splits = specification.startsWithSplits()
                 ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS, SplitSequence.ASSUMED_LOST_MILLIS)
                 : null;
@@ -218,7 +223,7 @@ final class QueryExecution implements Attempt.Listener {
         DistributedPlan plan = plans.createPlan(specification.applyTransaction(committedCatalog));
         handle.setReadSet(new ReadSet(
                 specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
-        return plans.getDemand();
+        return plans.getDemand(allowsMinimalVector);
     }
 
     void requestTicket(Demand demand) {
@@ -296,7 +301,7 @@ final class QueryExecution implements Attempt.Listener {
         retries.onGranted(grant);
         attemptStartNanos = System.nanoTime();
         if (specification.isAnalyzed()) {
-            startAttempt(grant, committedCatalog);
+            startAttempt(grant, committedCatalog, /* isPlanDiscarded= */ false);
         } else {
             analyzeForGrant(grant, committedCatalog);
         }
@@ -312,7 +317,7 @@ final class QueryExecution implements Attempt.Listener {
         enqueuePlanning(Long.MIN_VALUE + currentTicketId, () -> {
             try {
                 restoreAnalysis(committedCatalog);
-                enqueueEvent(() -> startAttempt(grant, committedCatalog));
+                enqueueEvent(() -> startAttempt(grant, committedCatalog, /* isPlanDiscarded= */ true));
             } catch (SqlException exception) {
                 if (SharedResource.isShortage(exception.getError())) {
                     var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, retry);
@@ -323,7 +328,7 @@ final class QueryExecution implements Attempt.Listener {
         });
     }
 
-    private void startAttempt(Grant grant, Catalog committedCatalog) {
+    private void startAttempt(Grant grant, Catalog committedCatalog, boolean isPlanDiscarded) {
         try {
             if (!isAnalysisCurrent(committedCatalog)) {
                 analyzeAgain(committedCatalog);
@@ -338,9 +343,15 @@ final class QueryExecution implements Attempt.Listener {
                 return;
             }
             Catalog catalog = specification.applyTransaction(committedCatalog);
-            DistributedPlan plan = requireNonNull(plans).selectPlan(catalog, grant.vector());
+            DistributedPlan plan = isPlanDiscarded
+                    ? requireNonNull(plans).restorePlan(catalog, grant.vector())
+                    : requireNonNull(plans).selectPlan(catalog, grant.vector());
             if (plan == null) {
-                releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(plans.getDemand(), PLAN_INVALID));
+                releaseGrant(
+                        grant,
+                        List.of(),
+                        0,
+                        retries.returnUnusedGrant(plans.getDemand(allowsMinimalVector), PLAN_INVALID));
                 return;
             }
             long version =
@@ -368,7 +379,8 @@ final class QueryExecution implements Attempt.Listener {
             // A shard without a readable replica may get one before the managers' planning deadline.
             SqlError error = exception.getError();
             if (specification.request().isDetached() && SharedResource.isShortage(error)) {
-                var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, () -> startAttempt(grant, committedCatalog));
+                var _ = scheduleEvent(
+                        MEMORY_RETRY_DELAY_MILLIS, () -> startAttempt(grant, committedCatalog, isPlanDiscarded));
                 return;
             }
             releaseGrant(
@@ -383,7 +395,7 @@ final class QueryExecution implements Attempt.Listener {
 
     private void stopMinimalAttempt(Grant grant) {
         if (attempt != null && attempt.getGrant().equals(grant) && retries.tryAbandonAttempt()) {
-            requireNonNull(plans).forbidMinimalVector();
+            allowsMinimalVector = false;
             attempt.fail(FailureCause.fromError(MINIMAL_VECTOR_TIMEOUT));
         }
     }

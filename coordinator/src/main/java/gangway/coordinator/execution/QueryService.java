@@ -91,6 +91,7 @@ public final class QueryService implements AutoCloseable {
                         request::team, () -> requireNonNull(detachedAnalyzer).analyzeRequest(request, catalog)),
                 new PlanningQueue(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)),
                 createStatementMemory(),
+                ConcurrentHashMap.newKeySet(),
                 attempts);
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);

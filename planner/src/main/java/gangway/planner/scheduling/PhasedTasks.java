@@ -48,13 +48,13 @@ final class PhasedTasks {
     }
 
     /** Each task keeps one thread. The further threads of tasks that run at once are scaled down together. */
-    PhasedTasks limitThreads(int maxThreadCount) {
+    PhasedTasks limitThreads(IntUnaryOperator maxThreadsByWorker) {
         int[] taskCounts = sumByPhaseAndWorker(_ -> 1);
         int[] extraThreads = sumByPhaseAndWorker(task -> task.threadCount() - 1);
         List<Task> scaledTasks = new ArrayList<>(tasks.size());
         for (Task task : tasks) {
             int index = computeIndex(task);
-            int availableThreads = Math.max(0, maxThreadCount - taskCounts[index]);
+            int availableThreads = Math.max(0, maxThreadsByWorker.applyAsInt(task.worker()) - taskCounts[index]);
             scaledTasks.add(
                     extraThreads[index] <= availableThreads
                             ? task

@@ -59,18 +59,21 @@ public final class StageScheduler {
      *
      * @param avoidedWorkers workers that get a task only if no other worker can run it
      * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+     * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
      */
     public StageScheduler(
             DataLayout layout,
             int threadLimit,
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
+            boolean allowsRemoteWriters,
             RandomGenerator random) {
         this.layout = layout;
         this.threadLimit = threadLimit;
 
         WorkerGrid grid = new WorkerGrid(layout.getLiveWorkers(), avoidedWorkers);
-        workerAssigner = new WorkerAssigner(layout, grid, avoidedWorkers, delayNanosByWorker, random);
+        workerAssigner =
+                new WorkerAssigner(layout, grid, avoidedWorkers, delayNanosByWorker, allowsRemoteWriters, random);
         exchangeRouter = new ExchangeRouter(grid);
     }
 

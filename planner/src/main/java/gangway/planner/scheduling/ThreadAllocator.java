@@ -61,7 +61,7 @@ final class ThreadAllocator {
             }
         }
         PhasedTasks tasks =
-                new PhasedTasks(preferredTasks, stageId -> stages.get(stageId).phase).limitThreads(threadLimit);
+                new PhasedTasks(preferredTasks, stageId -> stages.get(stageId).phase).limitThreads(_ -> threadLimit);
         return new Allocation(tasks.getTasks(), tasks.computeVector());
     }
 

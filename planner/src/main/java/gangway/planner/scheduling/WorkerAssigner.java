@@ -36,6 +36,7 @@ final class WorkerAssigner {
     private final WorkerGrid grid;
     private final Set<Integer> avoidedWorkers;
     private final IntToDoubleFunction delayNanosByWorker;
+    private final boolean allowsRemoteWriters;
     private final RandomGenerator random;
     private final BitSet usedWorkers = new BitSet();
 
@@ -44,11 +45,13 @@ final class WorkerAssigner {
             WorkerGrid grid,
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
+            boolean allowsRemoteWriters,
             RandomGenerator random) {
         this.layout = layout;
         this.grid = grid;
         this.avoidedWorkers = avoidedWorkers;
         this.delayNanosByWorker = delayNanosByWorker;
+        this.allowsRemoteWriters = allowsRemoteWriters;
         this.random = random;
     }
 
@@ -122,6 +125,12 @@ final class WorkerAssigner {
             if (replicas == null) {
                 unconstrainedPartitions.set(partition);
                 continue;
+            }
+            if (allowsRemoteWriters
+                    && stage.root instanceof TableWrite write
+                    && write.operation() == TableWrite.Operation.INSERT
+                    && avoidedWorkers.containsAll(Ints.asList(replicas))) {
+                replicas = eligibleWorkers.stream().toArray();
             }
             candidatesByPartition[partition] = removeAvoidedWorkers(filterWorkers(replicas, eligibleWorkers::get));
             if (candidatesByPartition[partition].length == 0) {
