@@ -44,6 +44,7 @@ public final class ManagerNode implements AutoCloseable {
     private final Thread timerThread =
             Thread.ofPlatform().name("timer").daemon().unstarted(this::runTimer);
     private final LockMonitor lockMonitor = new LockMonitor();
+    private final NodeConnectivity connectivity = new NodeConnectivity();
     private final NodeConfig config;
     private final ManagerGroup group;
     private final RpcEndpoint endpoint;
@@ -92,6 +93,7 @@ public final class ManagerNode implements AutoCloseable {
     }
 
     private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
+        connectivity.onMessage(sender, message, getTimeMillis());
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
         scheduleStep();
     }
@@ -189,6 +191,7 @@ public final class ManagerNode implements AutoCloseable {
                 Uninterruptibles.sleepUninterruptibly(REOPEN_INTERVAL);
             }
             handleEvent(replica -> {
+                replica.raft().setPriority(connectivity.computePriority(getTimeMillis()));
                 replica.raft().onTick(getTimeMillis());
                 replica.controller().onTick(replica.raft().getReplicationProgress());
                 logStatus(replica.raft().getStatus());

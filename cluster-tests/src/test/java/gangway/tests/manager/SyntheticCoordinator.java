@@ -40,6 +40,7 @@ final class SyntheticCoordinator {
     private final List<String> managers;
     private final Map<ChunkId, CatalogChunk> sharedChunks;
     private final CoordinatorController controller;
+    private String unreachableManager;
 
     SyntheticCoordinator(RpcEndpoint endpoint, List<String> managers, Map<ChunkId, CatalogChunk> sharedChunks) {
         this.sharedChunks = sharedChunks;
@@ -102,12 +103,21 @@ final class SyntheticCoordinator {
         return controller.getCatalog().teams().keySet();
     }
 
-    synchronized int findLeaderIndex() {
-        return managers.indexOf(controller.listManagers(getTimeMillis()).stream()
+    int findLeaderIndex() {
+        return listLeaderIndexes().getFirst();
+    }
+
+    /** Returns the index of the leader, or nothing if it has not replied recently. */
+    synchronized List<Integer> listLeaderIndexes() {
+        return controller.listManagers(getTimeMillis()).stream()
                 .filter(ManagerStatus::isLeader)
-                .findFirst()
-                .orElseThrow()
-                .address());
+                .map(manager -> managers.indexOf(manager.address()))
+                .toList();
+    }
+
+    /** Drops all further messages to the manager at {@code index}. */
+    synchronized void cutLink(int index) {
+        unreachableManager = managers.get(index);
     }
 
     synchronized void onTick() {
@@ -135,7 +145,8 @@ final class SyntheticCoordinator {
     private void performEffects(List<CoordinatorEffect> effects) {
         for (CoordinatorEffect effect : effects) {
             switch (effect) {
-                case CoordinatorEffect.SendToManager send ->
+                case CoordinatorEffect.SendToManager send
+                when !send.address().equals(unreachableManager) ->
                     endpoint.send(NodeAddress.parse(send.address()), send.message());
                 case CoordinatorEffect.TicketAccepted accepted ->
                     queries.get(accepted.queryId()).ticketId().complete(accepted.ticketId());

@@ -30,6 +30,7 @@ final class SyntheticNodes implements AutoCloseable {
     private final Map<SyntheticCoordinator.ChunkId, CatalogChunk> sharedChunks = new ConcurrentHashMap<>();
     private final List<String> managers;
     private final int workerCount;
+    private volatile String unreachableManager;
 
     /** Starts the heartbeats of {@code workerCount} workers, which share one connection to each manager. */
     SyntheticNodes(List<String> managers, int workerCount) throws IOException {
@@ -48,11 +49,18 @@ final class SyntheticNodes implements AutoCloseable {
                     1);
             var heartbeat = new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, null);
             var _ = timer.scheduleAtFixedRate(
-                    () -> managers.forEach(manager -> endpoint.send(NodeAddress.parse(manager), heartbeat)),
+                    () -> managers.stream()
+                            .filter(manager -> !manager.equals(unreachableManager))
+                            .forEach(manager -> endpoint.send(NodeAddress.parse(manager), heartbeat)),
                     Timeouts.HEARTBEAT_INTERVAL_MILLIS * index / workerCount,
                     Timeouts.HEARTBEAT_INTERVAL_MILLIS,
                     MILLISECONDS);
         }
+    }
+
+    /** Drops all further heartbeats of the initial workers to the manager at {@code index}. */
+    void cutWorkerLinks(int index) {
+        unreachableManager = managers.get(index);
     }
 
     /** Starts a worker that has its own connections, and takes part in repairs and comparisons of files. */

@@ -132,6 +132,12 @@ final class MicroRaftDriver {
         return isLeadershipReported && appliedIndex == log.getLastPosition().index();
     }
 
+    /** Returns whether {@code follower} has acknowledged the whole log in the current term. */
+    boolean isCaughtUp(int follower) {
+        return acknowledgedPositions[follower].equals(
+                new LogPosition(getTerm(), log.getLastPosition().index()));
+    }
+
     void proposePayload(byte[] payload) {
         var _ = node.replicate(payload);
         runTasks();

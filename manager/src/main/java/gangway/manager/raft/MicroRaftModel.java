@@ -4,6 +4,8 @@ import gangway.manager.raft.PeerMessage.Acknowledgment;
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
 import gangway.manager.raft.PeerMessage.ChunkRequest;
+import gangway.manager.raft.PeerMessage.ElectionRequest;
+import gangway.manager.raft.PeerMessage.PriorityReport;
 import gangway.manager.raft.PeerMessage.Probe;
 import gangway.manager.raft.PeerMessage.ProbeReply;
 import gangway.manager.raft.PeerMessage.Rejection;
@@ -181,7 +183,16 @@ final class MicroRaftModel {
                         .setSnapshotIndex(request.snapshotIndex())
                         .setRequestedSnapshotChunkIndex(0)
                         .build();
-            case Probe _, ProbeReply _ -> throw new IllegalArgumentException("MicroRaft has no " + message);
+            case ElectionRequest request ->
+                FACTORY.createTriggerLeaderElectionRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(request.term())
+                        .setLastLogTerm(request.lastPosition().term())
+                        .setLastLogIndex(request.lastPosition().index())
+                        .build();
+            case Probe _, ProbeReply _, PriorityReport _ ->
+                throw new IllegalArgumentException("MicroRaft has no " + message);
         };
     }
 

@@ -33,4 +33,10 @@ public sealed interface PeerMessage {
             implements PeerMessage {}
 
     record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}
+
+    /** Tells the leader the sender's {@link RaftReplica#setPriority priority}. */
+    record PriorityReport(int term, long priority) implements PeerMessage {}
+
+    /** The leader's request that a follower whose log ends at {@code lastPosition} campaign without a pre-vote. */
+    record ElectionRequest(int term, LogPosition lastPosition) implements PeerMessage {}
 }

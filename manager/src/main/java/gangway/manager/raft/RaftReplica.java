@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
+import gangway.manager.raft.PeerMessage.ElectionRequest;
+import gangway.manager.raft.PeerMessage.PriorityReport;
 import gangway.manager.raft.PeerMessage.Probe;
 import gangway.manager.raft.PeerMessage.ProbeReply;
 import gangway.manager.raft.PeerMessage.SnapshotTransfer;
@@ -48,6 +50,7 @@ public final class RaftReplica {
     private final RaftLog log;
     private final RaftHost host;
     private final ClusterIdentity identity;
+    private final LeadershipTransfer transfer;
     private final Random random;
     private final long startMillis;
 
@@ -82,6 +85,7 @@ public final class RaftReplica {
         // A lone member commits as soon as its flush returns.
         log = new RaftLog(state, storage, snapshotExecutor, /* isSynchronous= */ config.memberCount() == 1);
         identity = new ClusterIdentity(config.memberCount(), log, host);
+        transfer = new LeadershipTransfer(config.memberCount());
         rejoin = new Rejoin(config.memberCount(), random.nextLong());
         storedSnapshot = state.snapshot().position().index() == 0
                 ? null
@@ -116,7 +120,15 @@ public final class RaftReplica {
 
     /** Returns whether this member leads and has no uncommitted entry. */
     public boolean isReadyToPropose() {
-        return driver != null && !isDiskStalled && driver.isReadyToPropose();
+        return driver != null
+                && !isDiskStalled
+                && transfer.getSuccessor() == HardState.NO_MEMBER
+                && driver.isReadyToPropose();
+    }
+
+    /** Sets how well this member could lead, initially 0. A leader hands over to a follower whose value stays higher. */
+    public void setPriority(long priority) {
+        transfer.setPriority(priority);
     }
 
     /** Appends a non-empty payload to the log. Requires {@link #isReadyToPropose}. */
@@ -163,6 +175,18 @@ public final class RaftReplica {
             driver.advanceTime(nowMillis);
             log.finishCompaction();
             driver.compactLog(config.compactionBytes());
+            advanceTransfer(driver, nowMillis);
+        }
+    }
+
+    private void advanceTransfer(MicroRaftDriver currentDriver, long nowMillis) {
+        transfer.onTick(getTerm(), nowMillis);
+        int successor = transfer.getSuccessor();
+        Status status = getStatus();
+        if (status == Status.LEADING && successor != HardState.NO_MEMBER && currentDriver.isCaughtUp(successor)) {
+            sendMessage(new ElectionRequest(getTerm(), log.getLastPosition()), successor);
+        } else if (status == Status.FOLLOWING && transfer.tryStartReport(nowMillis)) {
+            sendMessage(new PriorityReport(getTerm(), transfer.getPriority()), currentDriver.getLeader());
         }
     }
 
@@ -185,7 +209,7 @@ public final class RaftReplica {
             log.setHardState(log.getHardState().withGeneration(packet.generation()));
         }
         if (isSameCluster && packet.generation() == log.getHardState().generation()) {
-            handleMessage(sender, packet.message());
+            handleMessage(sender, packet.message(), nowMillis);
             advanceRejoin(nowMillis);
         }
         if (packet.message() instanceof Probe probe) {
@@ -199,13 +223,18 @@ public final class RaftReplica {
         }
     }
 
-    private void handleMessage(int sender, PeerMessage message) {
+    private void handleMessage(int sender, PeerMessage message, long nowMillis) {
         switch (message) {
             case Probe probe -> adoptTerm(probe.term());
             case ProbeReply reply -> {
                 adoptTerm(reply.term());
                 if (rejoin != null && reply.nonce() == rejoin.getNonce()) {
                     rejoin.addReply(sender, reply);
+                }
+            }
+            case PriorityReport report -> {
+                if (report.term() == getTerm() && getStatus() == Status.LEADING) {
+                    transfer.addReport(sender, report, nowMillis);
                 }
             }
             default -> {
@@ -219,11 +248,15 @@ public final class RaftReplica {
         }
     }
 
-    /** Fencing relies on a quorum having reached term T - 1 before a candidacy in T, so old pre-votes do not count. */
+    /**
+     * Fencing relies on a quorum having reached term T - 1 before a candidacy in T, so old pre-votes do not count. An
+     * election request proves it too, because its sender was elected in T - 1.
+     */
     private boolean isAdmissible(PeerMessage message, LogPosition minimumPosition) {
         return switch (message) {
             case Candidacy candidacy -> candidacy.lastPosition().isAtLeast(minimumPosition);
             case Vote vote -> rejoin == null && (!vote.isPreVote() || vote.term() == getTerm() + 1);
+            case ElectionRequest _ -> rejoin == null;
             case Append _ -> !isDiskStalled;
             default -> true;
         };

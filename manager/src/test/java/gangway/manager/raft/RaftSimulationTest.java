@@ -27,6 +27,18 @@ final class RaftSimulationTest {
                         .doesNotThrowAnyException());
     }
 
+    @ParameterizedTest(name = "members={0}")
+    @ValueSource(ints = {2, 3, 5})
+    void keepsCommittedEntriesThroughTransfersOfLeadership(int memberCount) {
+        LongStream.range(0, Long.getLong("raft.seeds", 200)).parallel().forEach(seed -> {
+            SimulatedGroup group = new SimulatedGroup(memberCount, seed);
+            group.prefersFollowers = true;
+            assertThatCode(() -> new FaultSchedule(group).runSchedule())
+                    .as("seed=%s", seed)
+                    .doesNotThrowAnyException();
+        });
+    }
+
     private static final class FaultSchedule {
         private static final Set<Status> REJOINED = Set.of(Status.AWAITING_LEADER, Status.FOLLOWING, Status.LEADING);
 

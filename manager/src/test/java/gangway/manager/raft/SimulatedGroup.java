@@ -176,6 +176,9 @@ final class SimulatedGroup {
     /** Whether leaders have nothing to propose. */
     boolean isIdle;
 
+    /** Whether every follower has a higher priority than its leader. */
+    boolean prefersFollowers;
+
     private final boolean[][] isLinkCut;
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
@@ -222,6 +225,9 @@ final class SimulatedGroup {
     private void stepMember(Member member) {
         if (random.nextInt(10) == 0) {
             member.disk.runBackgroundTasks();
+        }
+        if (prefersFollowers) {
+            member.replica.setPriority(member.replica.getStatus() == RaftReplica.Status.LEADING ? 0 : 1);
         }
         member.replica.onTick(nowMillis);
         if (!isIdle && member.replica.isReadyToPropose()) {

@@ -1,0 +1,87 @@
+package gangway.manager.raft;
+
+import gangway.manager.raft.PeerMessage.PriorityReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a leader hands over to a follower with a higher priority. Constant priorities cause no cycle, because
+ * each transfer raises the leader's. Varying ones cause at most one transfer by each member in {@link #COOLDOWN_MILLIS}.
+ */
+final class LeadershipTransfer {
+    /** For this long after it has handed over, a member does not report its priority. */
+    static final long COOLDOWN_MILLIS = 30_000;
+
+    private static final long REPORT_INTERVAL_MILLIS = 200;
+
+    /** For how long a follower's priority must be higher. Members notice a node's start or stop at different times. */
+    private static final long PERSISTENCE_MILLIS = 1_000;
+
+    /** After a longer gap between two reports, one of the two members has paused, so the comparison starts again. */
+    private static final long MAX_REPORT_GAP_MILLIS = 800;
+
+    /** For how long the leader proposes nothing, so that its successor can catch up and campaign. */
+    private static final long TIMEOUT_MILLIS = 500;
+
+    private static final long RETRY_INTERVAL_MILLIS = 5_000;
+
+    /** The times of the first and the last of a follower's consecutive reports of a higher priority. */
+    private record Interval(long startMillis, long endMillis) {}
+
+    private final @Nullable Interval[] higherPriorityIntervals;
+    private long priority;
+    private long nextReportMillis = Long.MIN_VALUE;
+    private long nextTransferMillis = Long.MIN_VALUE;
+    private int successor = HardState.NO_MEMBER;
+    private int transferTerm;
+    private long deadlineMillis;
+
+    LeadershipTransfer(int memberCount) {
+        higherPriorityIntervals = new Interval[memberCount];
+    }
+
+    long getPriority() {
+        return priority;
+    }
+
+    void setPriority(long priority) {
+        this.priority = priority;
+    }
+
+    /** Returns the follower to which this member is handing over, or {@link HardState#NO_MEMBER}. */
+    int getSuccessor() {
+        return successor;
+    }
+
+    /** Returns whether a follower's report is due. The lowest priority is never reported. */
+    boolean tryStartReport(long nowMillis) {
+        if (priority == 0 || nowMillis < nextReportMillis) {
+            return false;
+        }
+        nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
+        return true;
+    }
+
+    /** Handles a report of the term that this member leads. */
+    void addReport(int follower, PriorityReport report, long nowMillis) {
+        Interval previous = higherPriorityIntervals[follower];
+        long startMillis = previous == null || nowMillis - previous.endMillis() > MAX_REPORT_GAP_MILLIS
+                ? nowMillis
+                : previous.startMillis();
+        higherPriorityIntervals[follower] = report.priority() > priority ? new Interval(startMillis, nowMillis) : null;
+        if (report.priority() > priority
+                && nowMillis - startMillis >= PERSISTENCE_MILLIS
+                && nowMillis >= nextTransferMillis) {
+            successor = follower;
+            transferTerm = report.term();
+            deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+            nextTransferMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+            nextReportMillis = nowMillis + COOLDOWN_MILLIS;
+        }
+    }
+
+    void onTick(int term, long nowMillis) {
+        if (term != transferTerm || nowMillis >= deadlineMillis) {
+            successor = HardState.NO_MEMBER;
+        }
+    }
+}
