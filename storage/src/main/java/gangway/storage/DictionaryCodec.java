@@ -6,16 +6,16 @@ import gangway.columnar.TextVector;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
+import java.util.Arrays;
 import java.util.Map;
 
 /** Stores a dictionary as its size, each entry's end offset, and the entries' bytes. */
 final class DictionaryCodec {
-    private record Contents(IntBuffer offsets, ByteBuffer bytes) {}
-
-    /** Chunks with equal entries share one object, so that operators' per-dictionary caches outlast a row group. */
-    private static final Map<Contents, Dictionary> INTERNED_DICTIONARIES =
+    /**
+     * Chunks with equal entries share one object, so that operators' per-dictionary caches outlast a row group. The key is only
+     * a hash of the entries, because the map keeps the key of a collected value until one of its later updates.
+     */
+    private static final Map<Long, Dictionary> INTERNED_DICTIONARIES =
             new MapMaker().weakValues().makeMap();
 
     private DictionaryCodec() {}
@@ -37,8 +37,12 @@ final class DictionaryCodec {
         }
         byte[] bytes = new byte[offsets[size]];
         input.readFully(bytes);
-        return INTERNED_DICTIONARIES.computeIfAbsent(
-                new Contents(IntBuffer.wrap(offsets), ByteBuffer.wrap(bytes)),
-                _ -> new Dictionary(new TextVector(bytes, offsets, null), size));
+        Dictionary dictionary = new Dictionary(new TextVector(bytes, offsets, null), size);
+        long hash = ((long) Arrays.hashCode(offsets) << Integer.SIZE) + Arrays.hashCode(bytes);
+        Dictionary interned = INTERNED_DICTIONARIES.computeIfAbsent(hash, _ -> dictionary);
+        TextVector entries = interned.getEntries();
+        return Arrays.equals(entries.offsets(), offsets) && Arrays.equals(entries.bytes(), bytes)
+                ? interned
+                : dictionary;
     }
 }
