@@ -16,11 +16,15 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.OperatorStatistics;
+import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,27 @@ final class MemoryAccountingTest {
             reservations.forEach(MemoryReservation::release);
             assertThat(host.memory.usedBytes).isZero();
         }
+    }
+
+    @Test
+    void sendsBufferedOutputRowsWhenMemoryIsRefused() {
+        host.memory.softLimit = 0;
+        host.memory.hardLimit = 8 << 20;
+        List<DataType> types = new ArrayList<>(List.of(DataType.BIGINT));
+        types.addAll(Collections.nCopies(8, DataType.ofArray(DataType.BIGINT)));
+        List<List<Object>> rows = new ArrayList<>();
+        for (long id = 0; id < 40_000; id++) {
+            List<Object> row = new ArrayList<>(List.of(id));
+            row.addAll(Collections.nCopies(8, List.of(id)));
+            rows.add(row);
+        }
+        Partitioning partitioning =
+                new Partitioning.Hash(List.of(0), IntStream.range(0, 16).toArray());
+
+        assertThat(host.runTask(host.addTable(types, rows), partitioning).values().stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparing(row -> (Long) row.getFirst())))
+                .isEqualTo(rows);
     }
 
     @Test

@@ -85,7 +85,12 @@ public final class OutputOperator implements Operator {
         for (OutputChannel channel : channels) {
             retainedBytes += channel == null ? 0 : channel.getRetainedBytes();
         }
-        memory.resize(retainedBytes);
+        if (retainedBytes <= BUFFERED_BYTES) {
+            memory.resize(retainedBytes);
+        } else if (!memory.tryResize(retainedBytes)) {
+            // Spare capacity and boxed values can take several times BUFFERED_BYTES, which only saves messages.
+            releaseChannels();
+        }
     }
 
     @Override
@@ -95,11 +100,17 @@ public final class OutputOperator implements Operator {
 
     @Override
     public void finish() {
+        releaseChannels();
+    }
+
+    /** Sends the buffered rows, and frees their buffers. */
+    private void releaseChannels() {
         for (OutputChannel channel : channels) {
             if (channel != null) {
                 channel.flushRows();
             }
         }
+        Arrays.fill(channels, null);
         memory.release();
     }
 
