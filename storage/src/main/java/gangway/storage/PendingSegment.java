@@ -1,6 +1,7 @@
 package gangway.storage;
 
 import com.google.common.primitives.Bytes;
+import gangway.columnar.DiskFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A segment that is being written: to memory while it is small enough for the log, and then to a temporary file. Closing it
- * without a commit stores nothing. Not thread-safe.
+ * without a commit stores nothing. The file is open only during a call, because a write can fill thousands of shards. Not thread-safe.
  */
 public final class PendingSegment implements AutoCloseable {
     private final SegmentStore store;
@@ -18,7 +19,7 @@ public final class PendingSegment implements AutoCloseable {
     private final Path temporaryFile;
     private final int maxBufferedBytes;
     private byte[] bufferedBytes = new byte[0];
-    private @Nullable FileOutputStream output;
+    private boolean hasFile;
 
     PendingSegment(SegmentStore store, SegmentId id, Path temporaryFile, int maxBufferedBytes) {
         this.store = store;
@@ -29,16 +30,16 @@ public final class PendingSegment implements AutoCloseable {
 
     /** Appends the next bytes from a {@link SegmentEncoder}, or from {@link SegmentStore#readBytes} on a peer. */
     public void appendBytes(byte[] bytes) throws IOException {
-        if (output == null && bytes.length <= maxBufferedBytes - bufferedBytes.length) {
+        if (!hasFile && bytes.length <= maxBufferedBytes - bufferedBytes.length) {
             bufferedBytes = Bytes.concat(bufferedBytes, bytes);
             return;
         }
-        if (output == null) {
-            output = new FileOutputStream(temporaryFile.toFile());
+        try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile(), /* append= */ hasFile)) {
+            hasFile = true;
             output.write(bufferedBytes);
             bufferedBytes = new byte[0];
+            output.write(bytes);
         }
-        output.write(bytes);
     }
 
     public int getBufferedByteCount() {
@@ -50,7 +51,7 @@ public final class PendingSegment implements AutoCloseable {
      * maxBytes}. Otherwise returns null.
      */
     public @Nullable SmallSegment takeIfSmall(long maxBytes) {
-        if (output != null || bufferedBytes.length > maxBytes) {
+        if (hasFile || bufferedBytes.length > maxBytes) {
             return null;
         }
         SmallSegment segment = new SmallSegment(id, bufferedBytes);
@@ -64,13 +65,12 @@ public final class PendingSegment implements AutoCloseable {
      * @throws UnreadableSegmentException if the appended bytes are incomplete, damaged or of another segment
      */
     public void commit() throws IOException {
-        if (output == null) {
+        if (!hasFile) {
             SegmentStore.verifyBytes(id, bufferedBytes);
             store.storeSegments(List.of(new SmallSegment(id, bufferedBytes)));
             return;
         }
-        output.getFD().sync();
-        output.close();
+        DiskFiles.syncPath(temporaryFile);
         store.verifyFile(id, temporaryFile);
         store.installSegment(id, temporaryFile);
     }
@@ -78,8 +78,7 @@ public final class PendingSegment implements AutoCloseable {
     @Override
     public void close() throws IOException {
         bufferedBytes = new byte[0];
-        if (output != null) {
-            output.close();
+        if (hasFile) {
             Files.deleteIfExists(temporaryFile);
         }
     }
