@@ -10,6 +10,7 @@ import gangway.control.ticket.WorkerGrant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WorkerControllerTest {
     private static final long BOOT_ID = 7;
@@ -31,6 +32,18 @@ final class WorkerControllerTest {
 
         assertThat(worker.onGrantExited(11))
                 .containsExactly(new WorkerEffect.ConfirmGrant(11), new WorkerEffect.StartGrant(createGrant(13, 12)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KC4: a fence delays every team until the released grant has exited",
+            withExceptions = AssertionError.class)
+    void startsGrantOfOtherTeamThatFitsBesideReleasedGrant() {
+        WorkerGrant otherGrant = new WorkerGrant(13, 13, 1, "b", 4, 1, 0, 1, 12, false, 0, 0);
+        worker.requestStart(createGrant(11, 10), 0, 0);
+        receiveLiveGrants(13, 13);
+
+        assertThat(worker.requestStart(otherGrant, 0, 0)).contains(new WorkerEffect.StartGrant(otherGrant));
     }
 
     @Test

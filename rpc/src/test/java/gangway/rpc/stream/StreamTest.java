@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StreamTest {
     private static final StreamId ID = new StreamId(7, 0, 0, 1, 2);
@@ -66,6 +67,18 @@ class StreamTest {
 
         assertThat(sentData).extracting(StreamData::endMarker).containsExactly(new EndMarker(3, 15));
         assertThat(replies).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KC7: messages that wait in a transport queue count against no team",
+            withExceptions = AssertionError.class)
+    void countsMessageThatWaitsBehindBacklog() {
+        hasBacklog = true;
+        addPages(1, WINDOW_BYTES);
+
+        long queuedBytes = producer.getSentBytes();
+        assertThat(nodeMemory.getReservedBytes()).isGreaterThanOrEqualTo(queuedBytes);
     }
 
     @Test

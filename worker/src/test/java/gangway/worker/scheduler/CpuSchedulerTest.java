@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class CpuSchedulerTest {
@@ -90,6 +91,30 @@ class CpuSchedulerTest {
 
         assertThat(startThread("finance", _ -> isFinished.getAndSet(true)).get())
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KC9: steps without checkpoints can hold the spare carrier too",
+            withExceptions = AssertionError.class)
+    void runsLightTeamBesideTwoTeamsWithoutCheckpoints() throws Exception {
+        occupyCore();
+        CountDownLatch secondStart = new CountDownLatch(1);
+        var _ = startThread("second_flood", _ -> {
+            secondStart.countDown();
+            return spinUntilFinished();
+        });
+        secondStart.await();
+
+        Future<Boolean> light = startThread("finance", _ -> true);
+        for (int tickIndex = 0; tickIndex < 100 && !light.isDone(); tickIndex++) {
+            scheduler.onTick(/* isMemoryScarce= */ false);
+            Thread.sleep(10);
+        }
+        boolean hasRun = light.isDone();
+        isFinished.set(true);
+
+        assertThat(hasRun).isTrue();
     }
 
     @Test
