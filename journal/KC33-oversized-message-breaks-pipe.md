@@ -14,8 +14,11 @@ The coordinator sent the error after the message's header and closed the socket,
 
 ## Fix
 
-After the error, the coordinator closes its output and the session, and discards the input until the client disconnects. That
-lasts at most a minute, or before a login the rest of the startup timeout.
+After the error, the coordinator closes the session and discards the message. Only then does it close its output, and it
+discards further input until the client disconnects. A pause of 10 s ends that, or before a login the startup timeout.
+
+A first attempt closed the output before it discarded the message. libpq reads while it sends, and then reported only a lost
+connection.
 
 ## Test
 
@@ -23,4 +26,4 @@ lasts at most a minute, or before a login the rest of the startup timeout.
 
 ## Cost
 
-Such a connection stays open for up to a minute.
+Such a connection stays open while its client sends the message, and for up to 10 s more.

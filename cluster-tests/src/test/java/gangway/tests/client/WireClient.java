@@ -10,6 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -112,6 +113,21 @@ final class WireClient implements AutoCloseable {
             }
         }
         return replies;
+    }
+
+    /** Returns whether the server has closed its output after the replies that have arrived, which stay unread. */
+    boolean hasEndOfStream() throws IOException {
+        input.mark(1 << 16);
+        socket.setSoTimeout(100);
+        try {
+            input.readAllBytes();
+            return true;
+        } catch (SocketTimeoutException _) {
+            return false;
+        } finally {
+            socket.setSoTimeout(TIMEOUT_MILLIS);
+            input.reset();
+        }
     }
 
     /** Returns the text of the latest row, which has one column. */

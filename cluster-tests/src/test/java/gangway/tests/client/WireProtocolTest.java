@@ -171,9 +171,11 @@ class WireProtocolTest extends ClientTestBase {
         byte[] chunk = new byte[1 << 20];
         int chunkCount = 257;
         wire.sendFields('Q', Integer.BYTES + chunkCount * chunk.length);
-        for (int index = 0; index < chunkCount; index++) {
+        for (int index = 1; index < chunkCount; index++) {
             wire.sendFields(chunk);
         }
+        assertThat(wire.hasEndOfStream()).isFalse();
+        wire.sendFields(chunk);
         wire.sendMessage('S');
         assertThat(wire.readReplies()).containsExactly("E:08P01");
     }

@@ -14,8 +14,8 @@ final class ClientConnection implements SessionClient {
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
     /** The time in which a terminated connection may still send its error. */
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
-    /** The time in which a client may finish sending a message that was refused for its length. */
-    private static final Duration DISCARD_TIMEOUT = Duration.ofMinutes(1);
+    /** The longest pause in a message that was refused for its length, and is being discarded. */
+    private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
     /** Shorter requests are not monitored, which saves a thread and a hand-over for each. */
     private static final Duration READ_AHEAD_DELAY = Duration.ofMillis(500);
 
@@ -54,15 +54,21 @@ final class ClientConnection implements SessionClient {
         } finally {
             reader.releaseMessage();
         }
+        if (reader.hasOversizedMessage() && session != null) {
+            // libpq reports only a lost connection if the output ends while it is still sending.
+            extendDiscardDeadline();
+            session = null;
+            reader.discardOversizedMessage(this::extendDiscardDeadline);
+        }
         socket.closeOutput();
         if (reader.hasOversizedMessage()) {
-            // Closing now would fail the client's write with a broken pipe, before the client reads the error.
-            if (session != null) {
-                closeDeadlineNanos = System.nanoTime() + DISCARD_TIMEOUT.toNanos();
-                session = null;
-            }
+            // Closing with unread input would reset the connection before the client has read the error.
             reader.discardInput();
         }
+    }
+
+    private void extendDiscardDeadline() {
+        closeDeadlineNanos = System.nanoTime() + DISCARD_TIMEOUT.toNanos();
     }
 
     void sendFatalError(SqlError error) {

@@ -28,7 +28,7 @@ final class MessageReader {
     private SessionMemory.@Nullable Allocation messageAllocation;
     private SessionMemory.@Nullable Allocation bufferAllocation;
     private ByteBuffer buffer = allocateEmpty(IDLE_BUFFER_BYTES);
-    private boolean hasOversizedMessage;
+    private int oversizedBodyBytes;
 
     MessageReader(ClientSocket socket) {
         this.socket = socket;
@@ -65,7 +65,16 @@ final class MessageReader {
 
     /** Returns whether a message was refused for its length, so that the client may still be sending it. */
     boolean hasOversizedMessage() {
-        return hasOversizedMessage;
+        return oversizedBodyBytes > 0;
+    }
+
+    /** Discards the body of the refused message, and calls {@code onProgress} before each read. */
+    void discardOversizedMessage(Runnable onProgress) {
+        byte[] discardedBytes = new byte[MAX_UNCOUNTED_BYTES];
+        for (int remainingCount = oversizedBodyBytes - buffer.remaining(); remainingCount > 0; ) {
+            onProgress.run();
+            remainingCount -= socket.readBytes(discardedBytes, 0, discardedBytes.length);
+        }
     }
 
     /** Discards all input, and throws {@link ClientDisconnectedException} at its end. */
@@ -108,7 +117,7 @@ final class MessageReader {
         fillBuffer(Integer.BYTES);
         int length = buffer.getInt();
         if (length < Integer.BYTES || length > maxBytes) {
-            hasOversizedMessage = length > maxBytes;
+            oversizedBodyBytes = length > maxBytes ? length - Integer.BYTES : 0;
             throw new FatalException(
                     SqlState.PROTOCOL_VIOLATION,
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));
