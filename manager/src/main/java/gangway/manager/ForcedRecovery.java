@@ -13,6 +13,7 @@ import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** Forms a new manager group from the data directory of one stopped manager. */
@@ -59,10 +60,12 @@ public final class ForcedRecovery {
 
     /** Declares this log complete, and the only source for a group of {@code managers}. */
     public void formGroup(List<NodeAddress> managers) throws IOException {
-        HardState hardState = contents.state().hardState().startNextGeneration();
+        // Equal logs that are recovered in one second share a generation, so their states must be equal too.
+        Instant recoveryTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        HardState hardState = contents.state().hardState().startNextGeneration(recoveryTime);
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
-        byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot(System.currentTimeMillis()));
+        byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot(recoveryTime.toEpochMilli()));
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());

@@ -1,18 +1,32 @@
 package gangway.manager.raft;
 
+import java.time.Duration;
+import java.time.Instant;
+
 /**
  * The durable state beside the log.
  *
- * @param generation the number of forced recoveries; logs of different generations are not comparable
+ * @param generation increases with each forced recovery; logs of different generations are not comparable
  * @param votedFor the member that has this member's vote in {@code term}, or {@link #NO_MEMBER}
  */
 public record HardState(int generation, int term, int votedFor, DiskStatus diskStatus) {
     public static final int NO_MEMBER = -1;
     public static final HardState INITIAL = new HardState(0, 0, NO_MEMBER, DiskStatus.EMPTY);
 
-    /** Returns the state of the member from which forced recovery forms a new group. */
-    public HardState startNextGeneration() {
-        return new HardState(generation + 1, term + 1, NO_MEMBER, DiskStatus.RECOVERY_SOURCE);
+    private static final Instant GENERATION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+
+    /** Leaves room for later generations after a recovery with a wrong clock. */
+    private static final int MAX_CLOCK_GENERATION = Integer.MAX_VALUE - 1_000_000;
+
+    /**
+     * Returns the state of the member from which forced recovery forms a new group. The recovered state depends on {@code
+     * recoveryTime}, so recoveries in different seconds start different generations.
+     */
+    public HardState startNextGeneration(Instant recoveryTime) {
+        int clockGeneration =
+                Math.clamp(Duration.between(GENERATION_EPOCH, recoveryTime).toSeconds(), 0, MAX_CLOCK_GENERATION);
+        return new HardState(
+                Math.max(generation + 1, clockGeneration), term + 1, NO_MEMBER, DiskStatus.RECOVERY_SOURCE);
     }
 
     HardState withGeneration(int newGeneration) {

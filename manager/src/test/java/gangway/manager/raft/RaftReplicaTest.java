@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.raft.SimulatedGroup.Member;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -203,16 +204,28 @@ final class RaftReplicaTest {
         assertThat(group.runFor(10_000)).isZero();
         assertThat(group.listMembers(Status.QUORUM_LOST)).isEqualTo(followers);
 
-        forceRecovery(leader);
+        forceRecovery(leader, 0);
         assertAllMembersCatchUp();
     }
 
     @Test
     void logFromBeforeForcedRecoveryIsRefused() {
         startGroup(3);
-        forceRecovery(leader);
+        forceRecovery(leader, 0);
         group.runFor(1000);
         assertThat(followers).allMatch(follower -> follower.isReplaced);
+    }
+
+    @Test
+    void logOfAnEarlierRecoveryFromTheSameGenerationIsRefused() {
+        startGroup(3);
+        followers.forEach(follower -> forceRecovery(follower, 0));
+        forceRecovery(leader, 1);
+        group.runFor(1000);
+        assertThat(followers).allMatch(follower -> follower.isReplaced);
+
+        followers.forEach(follower -> follower.restartFrom(StoredState.INITIAL));
+        assertAllMembersCatchUp();
     }
 
     @ParameterizedTest(name = "foreignRunTimeMillis={0}")
@@ -232,9 +245,11 @@ final class RaftReplicaTest {
         assertThat(group.getElectionCount()).isEqualTo(expectedElectionCount);
     }
 
-    private static void forceRecovery(Member member) {
+    private static void forceRecovery(Member member, int delaySeconds) {
+        Instant recoveryTime = Instant.parse("2027-01-01T00:00:00Z").plusSeconds(delaySeconds);
         StoredState state = member.disk.getDurableState();
-        member.restartFrom(new StoredState(state.hardState().startNextGeneration(), state.snapshot(), state.entries()));
+        member.restartFrom(new StoredState(
+                state.hardState().startNextGeneration(recoveryTime), state.snapshot(), state.entries()));
     }
 
     private void assertAllMembersCatchUp() {
