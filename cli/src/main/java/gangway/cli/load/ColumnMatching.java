@@ -24,11 +24,14 @@ final class ColumnMatching {
     static final int NUMERIC_PRECISION = 38;
 
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\pL\\pM\\pN_]");
+    /** An underscore between digits is significant: q1_1 is not q11. */
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<!\\pN)_++|_++(?!\\pN)");
+
     private static final List<UnaryOperator<String>> NAME_FORMS = List.of(
             name -> name,
             name -> name.toLowerCase(Locale.ROOT),
             ColumnMatching::normalizeName,
-            name -> normalizeName(name).replace("_", ""));
+            name -> WORD_SEPARATOR.matcher(normalizeName(name)).replaceAll(""));
 
     private ColumnMatching() {}
 

@@ -146,6 +146,11 @@ final class ColumnProfile {
         return pointSum.sumLineNumber == lineNumber || commaSum.sumLineNumber == lineNumber;
     }
 
+    /** Returns whether the line's number is small enough to be a sum, a mean or an extreme of those above it. */
+    boolean mayHaveAggregateOnLine(long lineNumber) {
+        return pointSum.aggregateLineNumber == lineNumber || commaSum.aggregateLineNumber == lineNumber;
+    }
+
     /** Returns whether the first number is about the sum of all others. */
     boolean startsWithSum() {
         return pointSum.startsWithSum() || commaSum.startsWithSum();

@@ -1,6 +1,7 @@
 package gangway.cli.load;
 
 import gangway.expression.value.DateTimes;
+import gangway.expression.value.ValueErrors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +26,21 @@ enum DateOrder implements Convention {
                     + TIME_SUFFIX);
 
     private static final Pattern MONTH_BETWEEN_SHORT_NUMBERS =
-            Pattern.compile("(\\d\\d)[- ]((?i:" + MONTH + ")),?[- ](\\d\\d?)" + TIME_SUFFIX);
+            Pattern.compile("(\\d\\d?)[- ]((?i:" + MONTH + ")),?[- ](\\d\\d?)" + TIME_SUFFIX);
 
     /** Returns this order as {@code --date-order} states it. Only then does 24-Jan-31 start with its year. */
     Convention toStatedConvention() {
         return text -> {
             Matcher date = MONTH_BETWEEN_SHORT_NUMBERS.matcher(text);
-            return this == YMD && date.matches()
-                    ? date.group(3) + "-" + date.group(2) + "-"
-                            + DateTimes.completeTwoDigitYear(Integer.parseInt(date.group(1))) + date.group(4)
-                    : normalizeText(text);
+            if (this != YMD || !date.matches()) {
+                return normalizeText(text);
+            }
+            if (date.group(1).length() == 1) {
+                throw ValueErrors.createInvalidParameter(
+                        "this date starts with its day, which contradicts --date-order YMD");
+            }
+            return date.group(3) + "-" + date.group(2) + "-"
+                    + DateTimes.completeTwoDigitYear(Integer.parseInt(date.group(1))) + date.group(4);
         };
     }
 

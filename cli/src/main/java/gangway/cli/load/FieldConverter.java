@@ -42,6 +42,12 @@ final class FieldConverter {
     /** SQL reads the offset of UTC+2 as west of Greenwich, and nearly everyone else as east. */
     static final Pattern POSIX_ZONE = Pattern.compile("(?<![/\\pL])\\pL{3,} ?[-+][0:]*[1-9]");
 
+    /** Spreadsheets round an integer of this many digits to scientific notation. */
+    private static final int SPREADSHEET_EXPONENT_DIGITS = 12;
+
+    /** The {@code %g} of C and awk rounds to this many significant digits. */
+    private static final int PRINTF_PRECISION = 6;
+
     private final LoadContext context;
     private final CopyColumn target;
     private final TextCodec codec;
@@ -176,16 +182,21 @@ final class FieldConverter {
     }
 
     /** Formats a float or a list of them. A whole number gets all of its digits, which its shortest form would replace by zeros. */
-    private static String formatFloats(Object value, TextCodec floatCodec) {
+    private String formatFloats(Object value, TextCodec floatCodec) {
         if (value instanceof List<?> elements) {
             return elements.stream()
                     .map(element -> element == null ? "NULL" : formatFloats(element, floatCodec))
                     .collect(Collectors.joining(",", "{", "}"));
         }
         double number = (Double) value;
-        return number != 0 && DoubleMath.isMathematicalInteger(number)
-                ? new BigDecimal(number).toPlainString()
-                : floatCodec.formatValue(value);
+        if (number == 0 || !DoubleMath.isMathematicalInteger(number)) {
+            return floatCodec.formatValue(value);
+        }
+        // A real holds the double 1e23 by its shortest form, as it holds 0.1.
+        boolean isRealTarget = Objects.requireNonNullElse(target.type().elementType(), target.type())
+                        .kind()
+                == TypeKind.REAL;
+        return (isRealTarget ? BigDecimal.valueOf(number) : new BigDecimal(number)).toPlainString();
     }
 
     /** Returns a borrowed vector with {@code text} in each row. */
@@ -271,7 +282,12 @@ final class FieldConverter {
 
     private Object parseNumber(String text) {
         DataType type = target.type();
-        BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+        BigDecimal literal = new BigDecimal(text);
+        if (Integers.isInteger(type.kind()) && mayBeRounded(literal)) {
+            throw ValueErrors.createInvalidParameter(
+                    "an integer whose exponent omits its last digits may be rounded; export all digits, or load into a numeric column");
+        }
+        BigDecimal number = literal.stripTrailingZeros();
         if (number.scale() > getMaxScale(type)) {
             throw createLossError(number.scale() + " fractional digits");
         }
@@ -285,6 +301,12 @@ final class FieldConverter {
             throw createLossError(number.precision() + " significant digits");
         }
         return value;
+    }
+
+    private static boolean mayBeRounded(BigDecimal literal) {
+        return literal.scale() < 0
+                && (literal.precision() >= PRINTF_PRECISION
+                        || literal.precision() - literal.scale() >= SPREADSHEET_EXPONENT_DIGITS);
     }
 
     private Object parseDateTime(String field) {

@@ -46,7 +46,6 @@ final class ParquetFile implements SourceFile {
         this.context = context;
         try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
             FileSchema fileSchema = reader.getFileSchema();
-            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata());
             Map<String, TimeUnit> durationUnits =
                     ArrowDurations.findUnits(reader.getFileMetaData().keyValueMetadata());
             for (ColumnSchema schema : fileSchema.getColumns()) {
@@ -59,6 +58,7 @@ final class ParquetFile implements SourceFile {
                 }
                 columns.add(new ParquetColumn(schema, durationUnits.get(name)));
             }
+            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata(), columns);
             rowCount = reader.getFileMetaData().numRows();
         } catch (IOException | RuntimeException exception) {
             throw createReadError(exception);

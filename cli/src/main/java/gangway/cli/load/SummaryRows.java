@@ -2,6 +2,7 @@ package gangway.cli.load;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,9 @@ final class SummaryRows {
 
     private static final int MAX_LABEL_BYTES = 20;
 
+    /** Up to this row count, the last row may have the sum of the others by coincidence. */
+    private static final int MAX_SMALL_FILE_ROWS = 10;
+
     /** The sum of a column's numbers so far. */
     static final class RunningSum {
         /** Allows for amounts that were rounded after they were added. */
@@ -41,14 +45,22 @@ final class SummaryRows {
         /** The latest line whose number was about the sum of those above it. */
         long sumLineNumber;
 
+        /** The latest line whose number was not far greater than all those above it together. */
+        long aggregateLineNumber;
+
         private double firstValue = Double.NaN;
         private double previousValue;
         private double sum;
+        private double magnitudeSum;
 
         void addValue(double value, long lineNumber) {
             if (Math.abs(value - sum) < Math.abs(value == 0 ? previousValue : value) * TOLERANCE) {
                 sumLineNumber = lineNumber;
             }
+            if (magnitudeSum == 0 || Math.abs(value) <= 2 * magnitudeSum) {
+                aggregateLineNumber = lineNumber;
+            }
+            magnitudeSum += Math.abs(value);
             firstValue = Double.isNaN(firstValue) ? value : firstValue;
             previousValue = value;
             sum += value;
@@ -60,6 +72,7 @@ final class SummaryRows {
     }
 
     private final Set<String> seenLabels = new HashSet<>();
+    private final List<List<String>> firstRows = new ArrayList<>();
 
     /** Null unless the latest row is a total if it turns out to be the last. */
     private @Nullable LoadException lastRowError;
@@ -67,6 +80,9 @@ final class SummaryRows {
     /** Records the current record, which {@code profiles} have observed. A label that an earlier row has too is data. */
     void observeRow(CsvRecords records, List<ColumnProfile> profiles) {
         lastRowError = null;
+        if (firstRows.size() <= MAX_SMALL_FILE_ROWS) {
+            firstRows.add(records.getFields());
+        }
         if (records.getEnd(0) - records.getStart(0) > MAX_LABEL_BYTES) {
             return;
         }
@@ -76,10 +92,38 @@ final class SummaryRows {
                 && seenLabels.add(label)
                 && profiles.stream()
                         .anyMatch(profile ->
-                                isTotalLabel ? profile.hasNumbers() : profile.hasSumOnLine(records.getLineNumber()))) {
+                                isTotalLabel ? profile.hasNumbers() : profile.hasSumOnLine(records.getLineNumber()))
+                && (isTotalLabel || firstRows.size() > MAX_SMALL_FILE_ROWS || !hasDetailField(records, profiles))) {
             lastRowError = createError(
                     records.getLocation(), String.join(" ", records.getFields()).strip());
         }
+    }
+
+    /** Returns whether the record has a field that a total lacks. A total has only labels, placeholders, aggregates and constants. */
+    private boolean hasDetailField(CsvRecords records, List<ColumnProfile> profiles) {
+        for (int index = 1; index < profiles.size(); index++) {
+            String field =
+                    records.isMissing(index) ? "" : records.getField(index).strip();
+            if (field.codePoints().noneMatch(Character::isLetterOrDigit)
+                    || ColumnProfile.NULL_MARKERS.contains(field)
+                    || ColumnProfile.NON_FINITE.matcher(field).matches()
+                    || SUM_LABELS.contains(Ascii.toLowerCase(field))) {
+                continue;
+            }
+            ColumnProfile profile = profiles.get(index);
+            long lineNumber = records.getLineNumber();
+            if (profile.hasNumbers()
+                    ? !profile.mayHaveAggregateOnLine(lineNumber)
+                    : !profile.becameTextOnLine(lineNumber) && !isConstantColumn(index, field)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isConstantColumn(int index, String expected) {
+        return firstRows.stream()
+                .allMatch(row -> index < row.size() && row.get(index).strip().equals(expected));
     }
 
     void requireLastDataRow() throws LoadException {

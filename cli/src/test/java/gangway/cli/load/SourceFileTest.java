@@ -77,6 +77,11 @@ class SourceFileTest {
             name,n~Total,5~Elm,7~Total,1 => => name text, n bigint / Total|5 / Elm|7 / Total|1
             lane,rate~HAM,5~RTM,6~All,7 => => lane text, rate bigint / HAM|5 / RTM|6 / All|7
             name,unit,n~,kg,1~Elm,kg,2~,kg,3 => => name text, unit text, n bigint / \\N|kg|1 / Elm|kg|2 / \\N|kg|3
+            ref,name,n~A,Elm,1~B,Oak,2~,Ash,3 => => ref text, name text, n bigint / A|Elm|1 / B|Oak|2 / \\N|Ash|3
+            ref,name,n~A,Elm,1~B,Oak,2~,Elm,3 => => ref text, name text, n bigint / A|Elm|1 / B|Oak|2 / \\N|Elm|3
+            code,name,n~AFN,Afghani,2~ALL,Lek,2 => => code text, name text, n bigint / AFN|Afghani|2 / ALL|Lek|2
+            code,n,rate~USD,1,1.1~GBP,2,0.8~ALL,3,98.5 => => code text, n bigint, rate numeric(38,1) / USD|1|1.1 / GBP|2|0.8 / ALL|3|98.5
+            a,b~1-Feb-24,x~11-Feb-24,y => => a date, b text / 2024-02-01|x / 2024-02-11|y
             a;b;c~-01,5;4010-10-01;192.168.100.200 => => a text, b text, c text / -01,5|4010-10-01|192.168.100.200
             id,zip~1,="01067"~2,="20095" => => id bigint, zip text / 1|01067 / 2|20095
             Report,,~Period:,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
@@ -115,6 +120,9 @@ class SourceFileTest {
             name,n~Elm,10~Oak,20~All,30 => line 4: "All 30" looks like a summary row
             name,n~Elm,10~Oak,20~Ergebnis,30~(3 rows) => line 4: "Ergebnis 30" looks like a summary row
             name,unit,n~Elm,EUR,10~Oak,EUR,20~,EUR,30 => line 4: "EUR 30" looks like a summary row
+            name,note,n~Elm,x,10~Oak,y,20~All,-,30 => line 4: "All - 30" looks like a summary row
+            name,lane,n~Elm,x,10~Oak,y,20~All,All,30 => line 4: "All All 30" looks like a summary row
+            name,n,mean,share~Elm,1,4,33~Oak,5,6,33~Ash,2,8,33~All,8,6,100 => line 5: "All 8 6 100" looks like a summary row
             code,city~----,----~A,Berlin => line 2: "---- ----" looks like a rule line
             a,b~1,"x" "y" => line 2: text follows the closing quote
             Freight report~~customer~Acme~Elm => the header could be line 1 or line 3
@@ -155,6 +163,8 @@ class SourceFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             $1.50~ $-  ~2 | NUMERIC | 1.50 / 0 / 2
+            1.2E+3~1e+05~1.23456789012E+11 | BIGINT | 1200 / 100000 / 123456789012
+            1.23457E+11 | NUMERIC | 123457000000
             12.5%~7% | NUMERIC | 0.125 / 0.07
             2024-01-31 10:00:00 +02:00~2024-01-31 10:00 Europe/Berlin | TIMESTAMPTZ | 2024-01-31 08:00:00+00 / 2024-01-31 09:00:00+00
             0.10000000000000001 | DOUBLE | 0.1
@@ -168,6 +178,10 @@ class SourceFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             $100.00~€100.00 | NUMERIC | are mixed
             12.5%~7 | NUMERIC | are mixed
+            1.23457E+11 | BIGINT | may be rounded
+            "1,23457E+11" | BIGINT | may be rounded
+            4E+12 | BIGINT | may be rounded
+            1.23457e+06 | INTEGER | may be rounded
             24.000 | INTEGER | pass --decimal-mark
             16777217 | REAL | cannot hold 8 significant digits
             36 | INTERVAL | needs a unit
@@ -183,6 +197,51 @@ class SourceFileTest {
         return formatRows(
                 openFile(writeFile("v\n" + lines.replace('~', '\n')), null),
                 List.of(new CopyColumn("v", DataType.of(kind), true)));
+    }
+
+    @Test
+    void refusesDateThatStartsWithItsDayUnderYmd() {
+        assertThatThrownBy(() -> readFile(writeFile("a,b\n11-Feb-24,x\n1-Feb-24,y\n"), "--date-order=YMD"))
+                .hasMessageContainingAll("line 3", "1-Feb-24", "--date-order YMD");
+    }
+
+    @Test
+    void distinguishesShortenedAmountsFromCodesInALargeColumn() throws IOException {
+        String rows = IntStream.range(1_000, 2_000)
+                .mapToObj(cents -> "x," + cents / 100.0 + "\n")
+                .collect(Collectors.joining());
+        Files.writeString(directory.resolve("a.csv"), "name,v\n" + rows);
+        Files.writeString(directory.resolve("b.csv"), "name,v\nx,19.10\ny,7.50\n");
+        assertThat(ColumnMatching.mergeColumns(openFiles(directory, null))
+                        .getLast()
+                        .type())
+                .isEqualTo(DataType.ofNumeric(38, 2));
+
+        String codeRows = IntStream.range(1_000, 2_000)
+                .mapToObj(code -> "x," + code / 100 + "." + code % 100 + "\n")
+                .collect(Collectors.joining());
+        Files.writeString(directory.resolve("a.csv"), "name,v\n" + codeRows + "x,19.11\n".repeat(5_000));
+        assertThat(ColumnMatching.mergeColumns(openFiles(directory, null))
+                        .getLast()
+                        .type())
+                .isEqualTo(DataType.TEXT);
+    }
+
+    /** PyArrow wrote frames with NaN in {@code attrs}, after {@code set_index(drop=False)}, and after {@code Table.select}. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            nan_attributes.parquet => weight bigint / 5 / 6
+            retained_index.parquet => id bigint, weight bigint / 101|5 / 102|5 / 103|5
+            dropped_periods.parquet => weight bigint / 5 / 6
+            """)
+    void readsPandasFileWhoseColumnsHaveAllValues(String fileName, String expected) throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load", fileName), null)).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesSumOfManyRowsWhateverItsOtherFields() {
+        assertThatThrownBy(() -> readFile(writeFile("ref,name,n\n" + "A,Elm,7\n".repeat(10) + ",Net,70\n"), null))
+                .hasMessageContaining("line 12: \"Net 70\" looks like a summary row");
     }
 
     @Test
@@ -302,6 +361,8 @@ class SourceFileTest {
             float | 1073741824 | BIGINT | | 1073741824
             float | 1073741824 | DOUBLE | | 1073741824
             double | 1152921504606846976 | BIGINT | | 1152921504606846976
+            double | 1e23 | REAL | | 1e+23
+            double | 1152921504606846976 | REAL | | 1.1529215e+18
             float | 0.1 | NUMERIC | --decimal-mark=COMMA | 0.10
             varchar | 1.234,0 | INTEGER | --decimal-mark=COMMA | 1234
             varchar | 01/02/2024 | DATE | --date-order=DMY | 2024-02-01
@@ -317,6 +378,7 @@ class SourceFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             double | 1.005 | NUMERIC | cannot hold 3 fractional digits
             bigint | 16777217 | REAL | cannot hold 8 significant digits
+            double | 16777217 | REAL | cannot hold 8 significant digits
             bigint | 36 | INTERVAL | needs a unit
             varchar | 24.000 | INTEGER | needs --decimal-mark
             varchar | 0.005 | NUMERIC | cannot hold 3 fractional digits
@@ -433,6 +495,8 @@ class SourceFileTest {
             a.csv => id,code~1,1.1 => b.csv => id,code~2,1.10~3,2.00 => id bigint, code numeric(38,2)
             code=1.1/a.csv => id,n~1,1 => code=1.10/a.csv => id,n~2,2 => id bigint, n bigint, code text
             a.csv => id,Ship Date~1,2024-01-31 => b.csv => id,ShipDate~2,2024-02-29 => id bigint, ship_date date
+            a.csv => Item 1.1,q1_1~1,2 => b.csv => Item 11,q11~3,4 => item_1_1 bigint, q1_1 bigint, item_11 bigint, q11 bigint
+            a.csv => Item 1.1,Line 2~1,2 => b.csv => Item1-1,Line2~3,4 => item_1_1 bigint, line_2 bigint
             a.csv => id,ship_date~1,x => b.csv => ship_date,shipdate~y,2 => id bigint, ship_date text, shipdate bigint
             a.csv => Margin $,Margin %~1,2 => b.csv => id,Margin %~3,4.5 => Margin $ bigint, Margin % numeric(38,1), id bigint
             """)
