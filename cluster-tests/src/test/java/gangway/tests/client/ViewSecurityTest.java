@@ -129,6 +129,12 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
+    void distinguishesBitwiseNotFromAPatternMatch() throws SQLException {
+        createGrantedView();
+        client.assertRows("SELECT ~id::int8 FROM finance.granted WHERE ~id = -3 AND note ~ '7'", "-3");
+    }
+
+    @Test
     void showsMeasurementsOnlyToReadersOfTheTables() throws Exception {
         createGrantedView();
         String sql = "SELECT pg_sleep(1.1) FROM finance.granted WHERE note <> 'absent'";

@@ -132,7 +132,8 @@ public final class RowFailures {
 
     /** Returns the index of the only argument with columns if {@code node} is total for valid other ones, and otherwise -1. */
     private static int findTotalArgumentIndex(Expression node) {
-        if (!(node instanceof Call call) || !hasColumns(call) || !isTotal(call)) {
+        // A call with one argument, such as the bitwise ~, has no constant that could be invalid.
+        if (!(node instanceof Call call) || call.arguments().size() < 2 || !hasColumns(call) || !isTotal(call)) {
             return -1;
         }
         return switch (call.getName()) {
