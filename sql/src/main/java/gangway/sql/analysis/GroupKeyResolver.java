@@ -43,8 +43,12 @@ final class GroupKeyResolver {
         fieldValues = new ArrayList<>(Field.getValues(selectList.fields()));
     }
 
+    static boolean hasOneSet(QueryBody.Select select) {
+        return select.groupBy().stream().allMatch(GroupingElement.Keys.class::isInstance);
+    }
+
     List<Set<Expression>> resolveSets(QueryBody.Select select) {
-        boolean hasOneSet = select.groupBy().stream().allMatch(GroupingElement.Keys.class::isInstance);
+        boolean hasOneSet = hasOneSet(select);
         List<Set<Expression>> sets = new GroupingSets(item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item))
                 .expandClause(select.groupBy(), select.isGroupByDistinct());
         if (!hasOneSet) {
@@ -67,7 +71,7 @@ final class GroupKeyResolver {
 
     /** Returns the result columns in terms of the resolved keys. */
     SelectList getSelectList() {
-        return new SelectList(Field.replaceValues(selectList.fields(), fieldValues));
+        return selectList.replaceValues(fieldValues);
     }
 
     /** Unlike in {@code ORDER BY}, an input column takes precedence over a result column of the same name. */

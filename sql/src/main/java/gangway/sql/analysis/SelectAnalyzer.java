@@ -59,7 +59,11 @@ final class SelectAnalyzer {
         scope.calls().isSelectListComplete = true;
         builder.addFilter(createAnalyzer(Clause.WHERE).analyzeCondition("WHERE", select.where()));
         Expression having = createAnalyzer(Clause.HAVING).analyzeCondition("HAVING", select.having());
-        GroupKeyResolver keyResolver = new GroupKeyResolver(context, scope, analyzedList, itemValues);
+        GroupKeyResolver keyResolver = new GroupKeyResolver(
+                context,
+                scope,
+                GroupKeyResolver.hasOneSet(select) ? analyzedList : analyzedList.resolveSortedLiterals(orderBy),
+                itemValues);
         List<Set<Expression>> sets = keyResolver.resolveSets(select);
         SelectList selectList = keyResolver.getSelectList();
         List<OrderKey> ordering = selectList.resolveOrderBy(orderBy, expressions);

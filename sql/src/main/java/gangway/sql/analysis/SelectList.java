@@ -10,15 +10,38 @@ import gangway.sql.syntax.SqlExpression.ColumnName;
 import gangway.sql.syntax.SqlExpression.Literal;
 import gangway.sql.syntax.SqlExpression.OperatorCall;
 import gangway.sql.syntax.SqlText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The result columns of a query, to which {@code ORDER BY}, {@code GROUP BY} and {@code DISTINCT ON} may refer. */
-record SelectList(List<Field> fields) {
+/**
+ * The result columns of a query, to which {@code ORDER BY}, {@code GROUP BY} and {@code DISTINCT ON} may refer.
+ *
+ * @param originalFields {@code fields} before any replacement, whose values decide whether a name is ambiguous
+ */
+record SelectList(List<Field> fields, List<Field> originalFields) {
     private static final int MAX_COLUMN_COUNT = 1664;
+
+    SelectList(List<Field> fields) {
+        this(fields, fields);
+    }
+
+    SelectList replaceValues(List<Expression> values) {
+        return new SelectList(Field.replaceValues(fields, values), originalFields);
+    }
+
+    /** Gives a type to the untyped literals that {@code orderBy} names, so that they can equal a group key. */
+    SelectList resolveSortedLiterals(List<SortItem> orderBy) {
+        List<Expression> values = new ArrayList<>(Field.getValues(fields));
+        for (SortItem item : orderBy) {
+            findField("ORDER BY", item.expression())
+                    .ifPresent(index -> values.set(index, Literals.resolveUnknown(values.get(index))));
+        }
+        return replaceValues(values);
+    }
 
     static void checkColumnCount(int columnCount) {
         if (columnCount > MAX_COLUMN_COUNT) {
@@ -47,7 +70,7 @@ record SelectList(List<Field> fields) {
         }
         if (item instanceof ColumnName column && column.parts().size() == 1) {
             String name = column.parts().getFirst();
-            Set<Expression> matches = Set.copyOf(Field.getValues(Field.selectByName(fields, name)));
+            Set<Expression> matches = Set.copyOf(Field.getValues(Field.selectByName(originalFields, name)));
             if (matches.size() > 1) {
                 throw SqlText.createError(
                         SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous", item.position());
