@@ -16,7 +16,7 @@ A correlated subquery is evaluated for all inner rows, and joined afterwards.
 ## Fix
 
 An aggregate, window or projection that can reject a row now reads only the rows that match the subquery's domain, the
-distinct outer values.
+distinct outer values. That caused regressions, and [VD6](VD6-guards-make-subqueries-quadratic.md) narrowed it.
 
 Two cases are open, and no fix was built for them. A condition without outer columns still runs at the scan. And the domain
 may be a superset of the outer values, since it omits the outer query's joins. PostgreSQL promises no order of conditions

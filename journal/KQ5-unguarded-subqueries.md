@@ -17,7 +17,8 @@ uncorrelated subquery guarded only divisions and casts from text.
 ## Fix
 
 A volatile condition is computed once for each row and shared with the guard. In an uncorrelated subquery, every projection,
-filter and aggregate argument that can reject a row is guarded.
+filter and aggregate argument that can reject a row is guarded. That caused regressions, and
+[VD6](VD6-guards-make-subqueries-quadratic.md) narrowed it.
 
 The rest is open, and no fix was built. A guard makes the subquery correlated, which would evaluate a nondeterministic one
 for each value of the guard, and a shared item has other readers. It needs a join that starts its input only on demand.

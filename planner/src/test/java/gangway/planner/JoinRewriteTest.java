@@ -15,6 +15,8 @@ import gangway.plan.node.PlanNodes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,44 @@ class JoinRewriteTest {
         assertThat(findNodes(sql, Join.class))
                 .isNotEmpty()
                 .noneMatch(join -> join.keys().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM shipments s, events e WHERE s.shipment_id = e.shipment_id + 1",
+                "SELECT sum(delay + 1) FROM shipments s, events e WHERE s.lane_id = e.shipment_id::int",
+                "SELECT count(*) FROM shipments, (SELECT shipment_id * 2 AS id FROM events) e WHERE shipment_id = id",
+                "SELECT count(*) FROM shipments, events WHERE (lane_id = trip_id AND delay + 1 = 2) OR (lane_id = trip_id AND ship_day = 3)"
+            })
+    void keepsTheHashKeyOfAConditionalSubquery(String subquery) {
+        assertThat(findNodes(
+                        "SELECT CASE WHEN name > 'a' THEN (%s) END FROM customers".formatted(subquery), Join.class))
+                .anyMatch(join -> join.type() == JoinType.INNER && !join.keys().isEmpty());
+    }
+
+    /** A domain would be one more scan, which here is multiplied with the subquery's rows or repeated for each iteration. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        SELECT (SELECT trip_id + 1 FROM events WHERE delay <= ship_day ORDER BY delay DESC LIMIT 1) FROM shipments | 2
+        SELECT 1 FROM shipments WHERE lane_id IN (SELECT trip_id + 1 FROM events WHERE delay > ship_day) | 2
+        SELECT v FROM shipments, LATERAL (SELECT CASE WHEN shipment_id > 2 THEN (SELECT max(delay + 1) FROM events) END) q (v) | 2
+        WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT CASE WHEN n > lane_id THEN (SELECT max(-delay) FROM events) END FROM r, shipments) TABLE r | 2
+        SELECT (SELECT sum(delay + 1) FROM events WHERE trip_id = s.shipment_id % 7) FROM shipments s | 2
+        SELECT CASE WHEN ship_day > 0 THEN nullif(lane_id, 1) IN (SELECT trip_id FROM events WHERE delay * 2 > 9) END FROM shipments | 2
+        """)
+    void joinsNoDomainOfQuadraticCost(String sql, int expectedScanCount) {
+        assertThat(findNodes(sql, TableScan.class)).hasSize(expectedScanCount);
+    }
+
+    @Test
+    void plansAChainOfConditionalSubqueriesInLinearSize() {
+        String operands = IntStream.range(0, 16)
+                .mapToObj("(SELECT max(delay + 1) FROM events WHERE trip_id = %s)"::formatted)
+                .collect(Collectors.joining(", "));
+
+        assertThat(findNodes("SELECT coalesce(" + operands + ")", TableScan.class))
+                .hasSizeLessThan(32);
     }
 
     @ParameterizedTest

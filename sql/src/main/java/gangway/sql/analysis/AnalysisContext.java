@@ -50,6 +50,7 @@ final class AnalysisContext {
     /** By column id, the names of the placeholders for columns that were dropped after a view was created. */
     final Map<Integer, String> droppedColumnNames = new HashMap<>();
 
+    final DeferredGuards deferredGuards = new DeferredGuards(allocator);
     final ReferenceRecorder references = new ReferenceRecorder();
     final ColumnNames columnNames = new ColumnNames();
     final CommonTables commonTables = new CommonTables(this);

@@ -125,7 +125,7 @@ final class NodeBuilder {
             Subquery subquery = context.subqueries.get(id);
             if (subquery != null && !QueryNodes.getOutputIds(node).get(id)) {
                 Subquery prepared = prepareSubquery(subquery);
-                node = subqueryJoins.attachSubquery(node, prepared);
+                node = context.deferredGuards.attachSubquery(node, id, prepared, this::rewriteExpression);
             }
         });
     }

@@ -1,6 +1,9 @@
 package gangway.sql.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
@@ -17,6 +20,7 @@ import gangway.sql.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -57,6 +61,11 @@ final class SubqueryGuards {
         return conditional;
     }
 
+    /** Returns an expression that evaluates {@code value} only if {@code condition} is true, and is otherwise NULL. */
+    static Expression guardValue(Expression condition, Expression value) {
+        return new Case(List.of(new Case.Branch(condition, value)), new Constant(null, value.type()), value.type());
+    }
+
     /** A guard repeats the tests before its operand, and must see the same outcome as {@code conditional}. */
     private static Expression shareVolatileTests(AnalysisContext context, Expression conditional) {
         List<Expression> operands = new ArrayList<>(Expressions.getChildren(conditional));
@@ -82,6 +91,9 @@ final class SubqueryGuards {
         if (ids.isEmpty() || isReached.equals(Constant.TRUE)) {
             return;
         }
+        ids.stream()
+                .forEach(id ->
+                        context.deferredGuards.addCondition(id, requireNonNull(context.subqueries.get(id)), isReached));
         Definition<Expression> guard = context.allocator.defineColumn(isReached);
         context.subqueries.put(guard.column().index(), new Subquery.SharedValue(guard));
         ids.stream()
@@ -120,12 +132,13 @@ final class SubqueryGuards {
             return canBeCorrelated ? guardUncorrelatedNode(query) : query;
         }
 
-        /** A guard makes the query correlated, which costs time, so only the expressions that can reject a row get one. */
+        /** A guard makes the query correlated, which costs time, so only the operations that commonly reject a value always get one. */
         private QueryNode guardUncorrelatedNode(QueryNode node) {
             if (node instanceof QueryNode.Shared) {
                 return node;
             }
-            UnaryOperator<Expression> mapper = value -> Predicates.canRejectRow(value) ? addGuard(value) : value;
+            UnaryOperator<Expression> mapper =
+                    value -> Expressions.containsNode(value, Guard::rejectsValues) ? addGuard(value) : value;
             return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
                 case QueryNode.Generate _ ->
                     Expressions.mapChildren(
@@ -137,6 +150,20 @@ final class SubqueryGuards {
                 case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
                 default -> value;
             });
+        }
+
+        /** Returns whether {@code operation} divides by a column or parses one. */
+        private static boolean rejectsValues(Expression operation) {
+            return switch (operation) {
+                case Expression.Call call ->
+                    Set.of("/", "%").contains(call.getName())
+                            && !Predicates.isInvariant(call.arguments().getLast());
+                case Expression.Cast(Expression operand, DataType type, boolean _) ->
+                    operand.type().getRepresentation() == TypeKind.Representation.TEXT
+                            && type.getRepresentation() != TypeKind.Representation.TEXT
+                            && !Predicates.isInvariant(operand);
+                default -> false;
+            };
         }
 
         private QueryNode guardNode(QueryNode node) {
@@ -168,7 +195,7 @@ final class SubqueryGuards {
         }
 
         private Expression addGuard(Expression value) {
-            return new Case(List.of(new Case.Branch(isReached, value)), new Constant(null, value.type()), value.type());
+            return guardValue(isReached, value);
         }
     }
 }

@@ -331,7 +331,7 @@ final class Decorrelator {
     private Result partitionInput(QueryNode.Unary node, Result input) {
         boolean selectsPartition = input.predicates().stream()
                 .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
-        return selectsPartition && !needsDomain(node) ? input : bindOuterColumns(input);
+        return selectsPartition ? prepareInput(node, input) : bindOuterColumns(input);
     }
 
     /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
@@ -357,13 +357,38 @@ final class Decorrelator {
     }
 
     private Result rewriteRowOperator(QueryNode.Unary node) {
-        Result input = rewriteNode(node.input());
-        return applyOperator(node, needsDomain(node) ? bindOuterColumns(input) : input);
+        return applyOperator(node, prepareInput(node, rewriteNode(node.input())));
     }
 
     /** An operator that can fail must not see the rows that match no outer value. */
-    private boolean needsDomain(QueryNode node) {
-        return usesOuter(node) || QueryNodes.getExpressions(node).stream().anyMatch(Predicates::canRejectRow);
+    private Result prepareInput(QueryNode node, Result input) {
+        boolean canFail = QueryNodes.getExpressions(node).stream().anyMatch(Predicates::canRejectRow);
+        if (usesOuter(node) || (canFail && !input.bindings().isEmpty())) {
+            return bindOuterColumns(input);
+        }
+        return canFail ? removeUnmatchedRows(input) : input;
+    }
+
+    /** Uses a semi join on the equalities, because a join with the domain would repeat a row for each outer value that it matches. */
+    private Result removeUnmatchedRows(Result input) {
+        List<Definition<Expression>> outerKeys = new ArrayList<>();
+        List<Expression> conjuncts = new ArrayList<>();
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            if (key != null) {
+                outerKeys.add(allocator.defineColumn(key.right()));
+                conjuncts.add(new Comparison(
+                        key.operator(), key.left(), outerKeys.getLast().column()));
+            }
+        }
+        QueryNode source = outerKeys.isEmpty()
+                ? null
+                : DomainSources.findSafeSource(
+                        new Extend(outer, outerKeys), QueryNodes.getColumnIds(Definition.getColumns(outerKeys)));
+        return source == null
+                ? input
+                : input.withNode(
+                        new Join(Join.Kind.SEMI, input.node(), source, Expressions.combineConjuncts(conjuncts)));
     }
 
     private static Result applyOperator(QueryNode.Unary node, Result input) {

@@ -3,6 +3,7 @@ package gangway.sql.subquery;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Conjuncts;
+import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
 import gangway.sql.algebra.QueryNode.Expand;
@@ -21,15 +22,40 @@ import gangway.sql.algebra.QueryNode.Union;
 import gangway.sql.algebra.QueryNode.Window;
 import gangway.sql.algebra.QueryNode.WorkTable;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.Repeatability;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the part of an outer query from which to compute a subquery's domain. Any superset of the outer values is a
  * valid domain, so joins that only add columns or remove rows are omitted. Otherwise each subquery would copy all
  * earlier ones.
  */
-final class DomainSources {
+public final class DomainSources {
+    /** A source can contain earlier subqueries with their own sources, so without a limit each would double the tree. */
+    private static final int MAX_SAFE_NODE_COUNT = 20;
+
     private DomainSources() {}
+
+    /**
+     * Like {@link #findSource}, for a domain that only prevents errors. Returns null if the source would have to be
+     * materialized, would run for each outer row or iteration, may be unbounded, or could fail for a row that the outer query
+     * removes.
+     */
+    public static @Nullable QueryNode findSafeSource(QueryNode outer, BitSet columnIds) {
+        QueryNode source = findSource(outer, columnIds);
+        List<QueryNode> nodes = QueryNodes.listNodes(source);
+        boolean isSafe = nodes.size() <= MAX_SAFE_NODE_COUNT
+                && Repeatability.isRepeatable(source)
+                && QueryNodes.getFreeIds(source).isEmpty()
+                && nodes.stream().noneMatch(node -> node instanceof WorkTable || node instanceof Generate)
+                && nodes.stream()
+                        .filter(node -> !(node instanceof Filter))
+                        .flatMap(node -> QueryNodes.getExpressions(node).stream())
+                        .noneMatch(Predicates::canRejectRow);
+        return isSafe ? source : null;
+    }
 
     static QueryNode findSource(QueryNode outer, BitSet columnIds) {
         return reduceNode(outer, columnIds);
