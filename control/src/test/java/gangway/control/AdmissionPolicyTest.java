@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AdmissionPolicyTest {
     /** Each worker has a floor of 2 threads, and 8 others. */
@@ -328,6 +329,20 @@ final class AdmissionPolicyTest {
         assertThatIllegalStateException()
                 .isThrownBy(() -> replica.applyEntry(entry))
                 .withMessageContaining("ticketId=7");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "D17: the snapshot has grants that no log records",
+            withExceptions = IllegalStateException.class)
+    void followsUpgradedLeaderFromSnapshotWithUnloggedGrants() {
+        long ticketId = coordinator.submitRead("a", 1);
+        ClusterStateMachine replica =
+                new ClusterStateMachine(cluster.manager.getState().createSnapshot());
+
+        var _ = replica.applyEntry(new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, null));
+
+        assertThat(replica.getLastAdmissions()).extracting(Admission::ticketId).containsExactly(ticketId);
     }
 
     @Test

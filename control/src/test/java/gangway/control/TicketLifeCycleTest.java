@@ -233,6 +233,23 @@ final class TicketLifeCycleTest {
     }
 
     @Test
+    void finishesRunningReadWithRequestIdOnAnotherCoordinator() {
+        long read = first.submitTicket(createRequest("a", "report", false, false), 2);
+        long write = first.submitTicket(createRequest("a", "posting", true, false), 2);
+        first.setConnected(false);
+        cluster.advanceTime(EXPIRY_MILLIS);
+        second.updatePlans(2);
+        assertThat(Stream.of(read, write).map(cluster::getState)).containsExactly(RUNNING, FAILED);
+
+        first.setConnected(true);
+        cluster.advanceTime(2_000);
+        assertThat(first.controller.getQueryCount()).isZero();
+        second.releaseTicket(read);
+        cluster.advanceTime(1_000);
+        assertThat(cluster.getState(read)).isEqualTo(SUCCEEDED);
+    }
+
+    @Test
     void returnsQueuedAndStartedTicketsWhenCoordinatorComesBack() {
         first.submitRead("a", 4);
         long started = first.submitTicket(createRequest("a", "report", false, false), 4);

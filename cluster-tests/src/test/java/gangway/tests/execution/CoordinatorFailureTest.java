@@ -65,6 +65,30 @@ class CoordinatorFailureTest extends ExecutionTestBase {
     }
 
     @Test
+    void runningReadWithRequestIdFinishesAfterItsCoordinatorIsLost() throws Exception {
+        String sql =
+                "SELECT count(*) FROM shipments WHERE id = 1 AND pg_sleep(CASE id WHEN 1 THEN 3 ELSE 0 END) IS NOT NULL";
+        String setupSql = "SET gangway.request_id = 'running'";
+        String ticketSql = "SELECT state, coordinator FROM gangway.tickets WHERE request_id = 'running'";
+        nodes.executeSql("CREATE TEAM interrupted");
+        try (Connection connection = openSession("interrupted", setupSql)) {
+            Future<List<String>> answer = BackgroundClients.startTask(() -> queryRows(connection, sql));
+            cluster.waitForRows(ticketSql, "running|coordinator-1");
+            nodes.killNode("coordinator-1");
+            try {
+                cluster.waitForRows(ticketSql, "succeeded|coordinator-0");
+            } finally {
+                nodes.startNode("coordinator-1");
+            }
+            assertThatThrownBy(answer::get).hasCauseInstanceOf(SQLException.class);
+        }
+        try (Connection connection = openSession("interrupted", setupSql)) {
+            assertThat(queryRows(connection, sql)).containsExactly("1");
+        }
+        assertThat(nodes.queryRows(ticketSql)).containsExactly("succeeded|coordinator-0");
+    }
+
+    @Test
     void adoptedReadGetsTheValuesOfItsConnection() throws Exception {
         String sql =
                 "SELECT pg_backend_pid(), current_setting('application_name'), current_setting('lock_timeout'), count(*), now() FROM shipments";

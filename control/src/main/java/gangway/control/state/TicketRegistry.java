@@ -258,6 +258,14 @@ public final class TicketRegistry {
                 finishTicket(ticket, TicketState.CANCELLED, TicketErrors.LEASE_EXPIRED);
             } else if (ticket.admission.isQueued()) {
                 setDeadline(ticket, 0);
+            } else if (hasClient
+                    && context.ruleVersion > 0
+                    && !ticket.request.isWrite()
+                    && !ticket.request.needsSession()
+                    && ticket.request.requestId() != null) {
+                // Its coordinator ends a granted query at the expiry, so only a repeat can read the result.
+                ticket.clientCoordinatorId = 0;
+                requeueLostAttempt(ticket, TicketErrors.LEASE_EXPIRED);
             } else if (hasClient) {
                 revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
             } else {
