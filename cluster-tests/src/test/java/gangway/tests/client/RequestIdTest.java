@@ -248,6 +248,26 @@ class RequestIdTest extends ClientTestBase {
         SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE draft RENAME TO report", "CREATE VIEW report AS SELECT n FROM draft"})
+    void repeatFailsIfARelationDerivedFromAnEarlierTemporaryTableWouldHideAnother(String derivation)
+            throws SQLException {
+        client.execute("CREATE TEMP TABLE draft AS SELECT 5 AS n");
+        otherClient.execute("CREATE TEMP TABLE draft AS SELECT 5 AS n");
+        String script = setId + "; BEGIN; " + derivation + "; COMMIT";
+        runScript(client, script);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+    }
+
+    @Test
+    void repeatSkipsPermanentViewThatMentionsTheNameOfItsTemporaryTable() throws SQLException {
+        String script =
+                setId + "; BEGIN; CREATE TEMP TABLE total (n int); CREATE VIEW summary AS SELECT 1 AS total; COMMIT";
+
+        assertThat(runScript(client, script)).isEqualTo(runScript(otherClient, script));
+    }
+
     @Test
     void repeatSkipsItsTemporaryTable() throws SQLException {
         String script =

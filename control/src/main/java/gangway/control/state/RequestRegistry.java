@@ -251,7 +251,11 @@ public final class RequestRegistry {
             if (key.userId() != 0 || !key.userName().equals(name)) {
                 addCommit(new Commit(
                         new RequestRecord(
-                                NO_TEAM, request.keys(), request.statements(), request.parameterOidsByStatement()),
+                                NO_TEAM,
+                                request.keys(),
+                                request.statements(),
+                                request.parameterOidsByStatement(),
+                                request.temporaryNames()),
                         commit.clusterTimeMillis(),
                         commit.ticket() == null ? null : commit.ticket().toPrivileged()));
             }
@@ -322,6 +326,9 @@ public final class RequestRegistry {
                 + (long) request.statements().size() * OBJECT_BYTES
                 + request.parameterOidsByStatement().values().stream()
                         .mapToLong(oids -> OBJECT_BYTES + (long) Integer.BYTES * oids.length)
+                        .sum()
+                + request.temporaryNames().stream()
+                        .mapToLong(name -> OBJECT_BYTES + name.length())
                         .sum()
                 + (ticket == null ? 0 : 4 * OBJECT_BYTES + ticket.sql().length());
     }

@@ -8,11 +8,16 @@ import java.util.Map;
  *
  * @param parameterOidsByStatement the parameter types of each write, by the hash of its text. A repeat can't infer them if
  *     the write's table is gone.
+ * @param temporaryNames the names that the transaction gave to temporary relations, which a repeat does not create
  */
 public record RequestRecord(
-        String team, List<RequestKey> keys, List<StatementRun> statements, Map<Long, int[]> parameterOidsByStatement) {
+        String team,
+        List<RequestKey> keys,
+        List<StatementRun> statements,
+        Map<Long, int[]> parameterOidsByStatement,
+        List<String> temporaryNames) {
     public RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
-        this(team, keys, statements, Map.of());
+        this(team, keys, statements, Map.of(), List.of());
     }
 
     /**

@@ -4,12 +4,9 @@ import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.CopyTarget;
 import gangway.coordinator.query.StatementResult;
-import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.RequestIds;
 import gangway.sql.syntax.AdministrationStatement;
-import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.DataStatement;
-import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
@@ -19,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
@@ -62,10 +58,6 @@ final class WriteRecorder {
                         || statement.syntax() instanceof AdministrationStatement.AlterUser
                 ? ThreadLocalRandom.current().nextLong()
                 : requestIds.hashStatement(statement.sql(), parameters);
-        String temporaryName = findTemporaryName(statement.syntax());
-        if (temporaryName != null) {
-            requestIds.recordTemporaryName(temporaryName);
-        }
         Optional<StatementResult> outcome = transactionControl.retryAsRepeat(() -> {
             if (isRepeat()) {
                 return Optional.empty();
@@ -89,36 +81,6 @@ final class WriteRecorder {
         requestIds.recordParameterTypes(statement.sql(), statement.parameterTypes());
         requestIds.recordStatement(statementHash, ((StatementResult.Command) result).tag());
         return result;
-    }
-
-    /** Returns the name that {@code syntax} gives a temporary relation, or null if it names none. */
-    private @Nullable String findTemporaryName(@Nullable Statement syntax) {
-        return switch (syntax) {
-            case SchemaStatement.CreateTable create -> selectIfTemporary(create.name(), create.isTemporary());
-            case SchemaStatement.CreateTableAs create -> selectIfTemporary(create.name(), create.isTemporary());
-            case SchemaStatement.CreateView create ->
-                selectIfTemporary(
-                        create.name(),
-                        create.isTemporary()
-                                || mentionsTemporaryName(create.query().text()));
-            case SchemaStatement.Alter alter
-            when alter.actions().size() == 1
-                    && alter.actions().getFirst() instanceof AlterAction.Rename(String newName)
-                    && requestIds.getTemporaryNames().contains(alter.name().getName()) -> newName;
-            case null, default -> null;
-        };
-    }
-
-    /** A view of a temporary relation is temporary. A repeat cannot analyze its query, because it lacks that relation. */
-    private boolean mentionsTemporaryName(String sql) {
-        return requestIds.getTemporaryNames().stream()
-                .anyMatch(name -> Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
-                        .matcher(sql)
-                        .find());
-    }
-
-    private static @Nullable String selectIfTemporary(ObjectName name, boolean isTemporary) {
-        return isTemporary || CatalogView.TEMPORARY_SCHEMA.equals(name.getQualifier()) ? name.getName() : null;
     }
 
     /** Adds the data of a {@code COPY} to its hash. Two CRCs give 64 bits at the speed of memory. */

@@ -18,7 +18,6 @@ import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.Relation;
 import gangway.sql.syntax.ObjectName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,8 +46,6 @@ public final class RequestIds {
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
     private final Set<String> checkedIds = new HashSet<>();
     private final List<RetainedRead> retainedReads = new ArrayList<>();
-    private final Set<String> temporaryNames = new HashSet<>();
-    private final Set<String> uncheckedTemporaryNames = new HashSet<>();
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
     private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
 
@@ -56,6 +53,7 @@ public final class RequestIds {
     private String pendingId;
 
     private @Nullable RequestRecord original;
+    private boolean hasCheckedTemporaryNames;
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
@@ -153,27 +151,17 @@ public final class RequestIds {
                 parameterValues);
     }
 
-    /** Precedes the creation of a temporary relation. */
-    public void recordTemporaryName(String name) {
-        temporaryNames.add(name);
-        uncheckedTemporaryNames.add(name);
-    }
-
-    /** Returns the names of the temporary relations that the transaction has created or skipped. */
-    public Set<String> getTemporaryNames() {
-        return Collections.unmodifiableSet(temporaryNames);
-    }
-
     /**
      * Throws if a temporary relation that a repeat does not create would have hidden a permanent one, which the client's
      * later statements would then read or change in its place.
      */
     public void checkSkippedTemporaryNames() {
-        if (uncheckedTemporaryNames.isEmpty()) {
+        List<String> names = requireNonNull(original).temporaryNames();
+        if (hasCheckedTemporaryNames || names.isEmpty()) {
             return;
         }
         session.synchronizeCatalog();
-        for (String name : uncheckedTemporaryNames) {
+        for (String name : names) {
             Relation relation = session.getCatalogView().searchRelation(new ObjectName(List.of(name), 0));
             if (relation != null
                     && !CatalogView.isTemporarySchema(relation.name().schema())) {
@@ -184,7 +172,7 @@ public final class RequestIds {
                                         .formatted(name, relation.name())));
             }
         }
-        uncheckedTemporaryNames.clear();
+        hasCheckedTemporaryNames = true;
     }
 
     public void recordParameterTypes(String sql, List<DataType> types) {
@@ -257,13 +245,12 @@ public final class RequestIds {
                         session.getLatestIdentity().team(),
                         listKeys(),
                         log.listRuns(),
-                        new TreeMap<>(parameterOidsByStatement));
+                        new TreeMap<>(parameterOidsByStatement),
+                        session.getTransaction().listTemporaryNames());
     }
 
     public void clearStatements() {
         log.clear();
-        temporaryNames.clear();
-        uncheckedTemporaryNames.clear();
         parameterOidsByStatement.clear();
         statementCountsBySavepointId.clear();
     }
@@ -273,6 +260,7 @@ public final class RequestIds {
         transactionIds.clear();
         checkedIds.clear();
         original = null;
+        hasCheckedTemporaryNames = false;
         retainedReads.clear();
     }
 

@@ -23,6 +23,7 @@ import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.AccessControl;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +177,26 @@ public final class Transaction {
 
     public boolean hasChanges() {
         return !changes.isEmpty() || !writes.isEmpty();
+    }
+
+    /** Returns the names that the changes give to temporary relations. */
+    List<String> listTemporaryNames() {
+        return changes.stream()
+                .flatMap(change -> switch (change) {
+                    case CatalogChange.CreateTable create ->
+                        Stream.of(create.definition().name());
+                    case CatalogChange.AlterTable alter ->
+                        Stream.of(alter.definition().name());
+                    case CatalogChange.CreateView create ->
+                        Stream.of(create.definition().name());
+                    case CatalogChange.AlterView alter ->
+                        Stream.of(alter.definition().name());
+                    default -> Stream.empty();
+                })
+                .filter(name -> CatalogView.isTemporarySchema(name.schema()))
+                .map(QualifiedName::name)
+                .distinct()
+                .toList();
     }
 
     /** Returns the changes, after their preconditions. */
