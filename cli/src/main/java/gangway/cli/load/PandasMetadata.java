@@ -17,7 +17,8 @@ final class PandasMetadata {
     private PandasMetadata() {}
 
     /** Refuses a file whose columns alone do not have the data frame's values. */
-    static void requireStoredValues(Map<String, String> fileMetadata, List<ParquetColumn> storedColumns)
+    static void requireStoredValues(
+            Map<String, String> fileMetadata, List<ParquetColumn> storedColumns, boolean isFromFastparquet)
             throws LoadException {
         JsonNode frame = MAPPER.readTree(fileMetadata.getOrDefault("pandas", "{}"));
         for (JsonNode index : frame.path("index_columns")) {
@@ -34,8 +35,14 @@ final class PandasMetadata {
         }
         for (JsonNode column : frame.path("columns")) {
             String name = column.path("field_name").asString("");
+            String numpyType = column.path("numpy_type").asString("");
+            if (isFromFastparquet && numpyType.matches("timedelta64\\[m?s]")) {
+                throw new LoadException(
+                        "column %s has type %s, which fastparquet labels as microseconds; convert it with astype('timedelta64[us]')"
+                                .formatted(LoadException.quoteText(name), numpyType));
+            }
             // PyArrow keeps the entry of a column that was dropped or converted.
-            if (column.path("numpy_type").asString("").startsWith("period")
+            if (numpyType.startsWith("period")
                     && storedColumns.stream()
                             .anyMatch(stored -> stored.name.equals(name) && stored.type.equals(DataType.BIGINT))) {
                 throw new LoadException(

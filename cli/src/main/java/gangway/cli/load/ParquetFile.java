@@ -2,6 +2,8 @@ package gangway.cli.load;
 
 import com.google.common.collect.Streams;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
@@ -40,11 +42,14 @@ final class ParquetFile implements SourceFile {
     private final LoadContext context;
     private final List<ParquetColumn> columns = new ArrayList<>();
     private final long rowCount;
+    private final boolean isFromFastparquet;
 
     ParquetFile(Path path, LoadContext context) throws IOException {
         this.path = path;
         this.context = context;
-        try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
+        isFromFastparquet = FastparquetFiles.isFromFastparquet(path);
+        try (ParquetFileReader reader =
+                isFromFastparquet ? FastparquetFiles.openFooter(path) : ParquetFileReader.open(InputFile.of(path))) {
             FileSchema fileSchema = reader.getFileSchema();
             Map<String, TimeUnit> durationUnits =
                     ArrowDurations.findUnits(reader.getFileMetaData().keyValueMetadata());
@@ -56,9 +61,17 @@ final class ParquetFile implements SourceFile {
                     throw new LoadException("column %s is a map, a struct or a nested list, which is not supported"
                             .formatted(LoadException.quoteText(name)));
                 }
-                columns.add(new ParquetColumn(schema, durationUnits.get(name)));
+                // fastparquet labels durations, and nothing else, as times of day.
+                boolean isDuration = isFromFastparquet && schema.logicalType() instanceof LogicalType.TimeType;
+                columns.add(new ParquetColumn(schema, isDuration ? TimeUnit.MICROSECONDS : durationUnits.get(name)));
             }
-            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata(), columns);
+            for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
+                if (rowGroup.columns().size() != columns.size()) {
+                    throw new LoadException("the footer is damaged: a row group has %s columns, but the schema has %s"
+                            .formatted(rowGroup.columns().size(), columns.size()));
+                }
+            }
+            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata(), columns, isFromFastparquet);
             rowCount = reader.getFileMetaData().numRows();
         } catch (IOException | RuntimeException exception) {
             throw createReadError(exception);
@@ -103,7 +116,9 @@ final class ParquetFile implements SourceFile {
         }
         LoadProgress progress = new LoadProgress("Loading", path);
         long readCount = 0;
-        try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path));
+        try (ParquetFileReader reader = isFromFastparquet
+                        ? FastparquetFiles.openUnpaddedCopy(path)
+                        : ParquetFileReader.open(InputFile.of(path));
                 ColumnReaders readers = reader.buildColumnReaders(ColumnProjection.all())
                         .batchSize(8 * Batch.MAX_ROW_COUNT)
                         .build()) {

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SourceFileTest {
@@ -453,12 +452,48 @@ class SourceFileTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "TX3: Hardwood refuses the padding after a page's values",
-            withExceptions = LoadException.class)
     void readsParquetThatFastparquetWrote() throws IOException {
         assertThat(readFile(Path.of("src/test/resources/load/fastparquet.parquet"), null))
                 .isEqualTo("id bigint, name text / 1|a / 2|b");
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_empty.parquet"), null))
+                .isEqualTo("id bigint");
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_page_v2.parquet"), null))
+                .isEqualTo("flag boolean" + " / t".repeat(8));
+    }
+
+    /** The file has gzip pages in row groups of 8 rows and 1, and {@code lane} is categorical. */
+    @Test
+    void readsFastparquetZerosBooleansAndDurations() throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_types.parquet"), null))
+                .isEqualTo("n bigint, flag boolean, lane text, wait interval" + " / 0|f|a|36:00:00".repeat(8)
+                        + " / \\N|\\N|\\N|\\N");
+        assertThatThrownBy(() -> readFile(Path.of("src/test/resources/load/fastparquet_seconds.parquet"), null))
+                .hasMessageContainingAll("column \"wait\"", "timedelta64[s]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 2", "5, 1", "12, 1"})
+    void refusesFastparquetPageWithDamagedLengthOrPadding(int offset, byte value) throws IOException {
+        byte[] bytes = Files.readAllBytes(Path.of("src/test/resources/load/fastparquet_uncompressed.parquet"));
+        int lastValueOffset = Bytes.indexOf(bytes, new byte[] {1, 0, 0, 0, 'b'});
+        Path path = Files.write(directory.resolve("data.parquet"), bytes);
+        assertThat(readFile(path, null)).isEqualTo("name text / a / b");
+
+        bytes[lastValueOffset + offset] = value;
+        Files.write(path, bytes);
+        assertThatThrownBy(() -> readFile(path, null))
+                .hasMessageContainingAll("cannot read Parquet file", "data.parquet");
+    }
+
+    @Test
+    void refusesParquetSchemaThatOmitsAStoredColumn() throws IOException {
+        byte[] bytes = Files.readAllBytes(Path.of("src/test/resources/load/retained_index.parquet"));
+        // The last byte is the Thrift header of the last column's type. Readers skip a field with another header.
+        byte[] pattern = "\002id\000\025".getBytes(StandardCharsets.US_ASCII);
+        bytes[Bytes.indexOf(bytes, pattern) + pattern.length - 1] ^= 1;
+
+        assertThatThrownBy(() -> readFile(Files.write(directory.resolve("data.parquet"), bytes), null))
+                .hasMessageContaining("a row group has 2 columns, but the schema has 1");
     }
 
     @Test
