@@ -40,6 +40,20 @@ class SqlDifferenceTest extends ClientTestBase {
                 client.queryRows("SELECT * FROM listing ORDER BY 1, 3").toArray(String[]::new));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n.*, relname, relnatts", "*", "row_to_json(n)::text, n.tableoid AS class_id, relname"})
+    void starOfAViewOmitsSystemColumns(String selectList) throws SQLException {
+        String query =
+                "SELECT %s FROM pg_namespace n, (SELECT relname, relnatts FROM pg_class) c WHERE nspname = 'public' AND relname = 'lines'"
+                        .formatted(selectList);
+        client.execute("DROP VIEW IF EXISTS described", "CREATE VIEW described AS " + query);
+        String[] expectedRows = client.queryRows(query).toArray(String[]::new);
+
+        client.assertRows("TABLE described", expectedRows);
+        client.assertRows(
+                client.queryRows("SELECT pg_get_viewdef('described'::regclass)").getFirst(), expectedRows);
+    }
+
     @Test
     @ExpectedToFail(value = "KQ5: CASE does not guard a recursive subquery", withExceptions = AssertionError.class)
     void branchThatNoRowTakesDoesNotRunItsRecursion() {

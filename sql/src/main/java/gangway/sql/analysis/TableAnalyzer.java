@@ -89,19 +89,20 @@ final class TableAnalyzer {
         List<Expression> values = Field.getValues(current.fields());
         context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));
 
-        Map<Integer, Expression> valuesById = new HashMap<>();
-        Streams.forEachPair(relation.columns().stream().map(ColumnDefinition::id), values.stream(), valuesById::put);
+        Map<Integer, Field> fieldsById = new HashMap<>();
+        Streams.forEachPair(
+                relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
         List<Definition<Expression>> placeholders = new ArrayList<>();
         List<Field> fields = new ArrayList<>();
         view.getOriginalColumnNames(relation).forEach((columnId, name) -> {
-            Expression value = valuesById.get(columnId);
-            if (value == null) {
+            Field field = fieldsById.get(columnId);
+            if (field == null) {
                 // A dropped column still hides outer columns, and counts in a list of column aliases.
                 placeholders.add(context.allocator.defineColumn(new Constant(null, DataType.TEXT)));
                 context.droppedColumnNames.put(placeholders.getLast().column().index(), name);
-                value = placeholders.getLast().column();
+                field = new Field(name, placeholders.getLast().column());
             }
-            fields.add(new Field(name, value));
+            fields.add(new Field(name, field.value(), field.isHidden()));
         });
         AnalyzedQuery original = placeholders.isEmpty()
                 ? new AnalyzedQuery(current.node(), fields, current.ordering())
