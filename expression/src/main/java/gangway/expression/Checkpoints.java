@@ -5,8 +5,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * Lets planning, or one long function call, be canceled. Any loop whose work can grow faster than its input reports that
- * work here. The context is bound per thread, because text codecs and scanners also run outside queries and take none.
+ * Lets planning, or one long function call, be canceled. Any loop whose work can grow faster than its input, or that is
+ * slow for a huge value, reports that work here. The context is bound per thread, because text codecs and scanners also run
+ * outside queries and take none.
  */
 public final class Checkpoints {
     /** In steps of about one compared or copied byte. */
@@ -35,7 +36,7 @@ public final class Checkpoints {
     }
 
     /** Passes a checkpoint at about one in 4,096 calls, for a recursion that keeps no count. */
-    static void passSampledCheckpoint() {
+    public static void passSampledCheckpoint() {
         if (ThreadLocalRandom.current().nextInt(4096) == 0) {
             passCheckpoint();
         }

@@ -5,6 +5,7 @@ import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
@@ -98,7 +99,9 @@ final class StringFunctions {
         library.defineUnboxedText("initcap(text) text", (row, output) -> capitalizeWords(row.getUtf8(0), output));
         library.defineUnboxedText("reverse(text) text", (row, output) -> {
             Utf8Slice text = row.getUtf8(0);
+            int stepCount = 0;
             for (int offset = text.getEnd(); offset > text.getStart(); ) {
+                stepCount = Checkpoints.passIfDue(stepCount + 1);
                 offset = Utf8Text.findPreviousCodePoint(text.getBytes(), offset);
                 output.writeCodePoint(text.getCodePointAt(offset));
             }
@@ -138,7 +141,9 @@ final class StringFunctions {
         int fillLength = fill.getByteCount() == 1 ? 1 : fill.countCodePoints();
         long length = fillLength == 0 ? 0 : row.getLong(1) - row.getUtf8(0).countCodePoints();
         Texts.checkResultLength(length);
+        int stepCount = 0;
         for (; length > 0; length -= fillLength) {
+            stepCount = Checkpoints.passIfDue(stepCount + fillLength);
             if (fill.getByteCount() == 1) {
                 output.writeByte(fill.getBytes()[fill.getStart()]);
             } else {
@@ -149,7 +154,9 @@ final class StringFunctions {
 
     private static void capitalizeWords(Utf8Slice text, OutputBuffer output) {
         boolean isInWord = false;
+        int stepCount = 0;
         for (int offset = text.getStart(); offset < text.getEnd(); ) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             int codePoint = text.getCodePointAt(offset);
             output.writeCodePoint(isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
             isInWord = Character.isLetterOrDigit(codePoint);
@@ -161,8 +168,10 @@ final class StringFunctions {
     private static IntUnaryOperator createTranslation(String from, String to) {
         Map<Integer, Integer> replacements = new HashMap<>();
         PrimitiveIterator.OfInt targets = to.codePoints().iterator();
-        from.codePoints()
-                .forEach(source -> replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1));
+        from.codePoints().forEach(source -> {
+            Checkpoints.passSampledCheckpoint();
+            replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1);
+        });
         int[] asciiResults = IntStream.rangeClosed(0, Ascii.MAX)
                 .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
                 .toArray();

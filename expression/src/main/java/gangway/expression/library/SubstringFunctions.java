@@ -192,7 +192,9 @@ final class SubstringFunctions {
             Texts.checkResultLength(text.countCodePoints() + growth * (countParts(text, target) - 1));
         }
         int start = text.getStart();
+        int stepCount = 0;
         for (int end = findPartEnd(text, target, start); end < text.getEnd(); end = findPartEnd(text, target, start)) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             text.writeRange(start, end, output);
             replacement.writeTo(output);
             start = end + target.getByteCount();

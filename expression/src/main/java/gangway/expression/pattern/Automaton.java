@@ -104,6 +104,7 @@ final class Automaton {
     int findEnd(Utf8Slice text, int origin, int limit, Preference preference, IntPredicate isAllowedEnd) {
         int lastEnd = findEnd(text, origin, limit, Preference.LONGEST);
         for (int index = 0; index <= lastEnd - origin; index++) {
+            cache.countSteps(1);
             int end = preference == Preference.SHORTEST ? origin + index : lastEnd - index;
             if (endFlags[end - origin] != 0 && isAllowedEnd.test(end)) {
                 return end;
@@ -151,6 +152,7 @@ final class Automaton {
                     endFlags[(position - origin) * step] = 0;
                 }
             }
+            cache.countSteps(1);
             state = takeTransition(statesByIndex.get(currentRow / ROW_LENGTH), codePoint, text, position);
         }
         int distance = Math.abs(position - origin);

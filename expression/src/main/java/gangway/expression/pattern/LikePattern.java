@@ -75,7 +75,9 @@ public final class LikePattern {
         List<byte[]> segments = new ArrayList<>();
         OutputBuffer segment = new OutputBuffer();
         boolean isEscaped = false;
+        int stepCount = 0;
         for (byte value : pattern.getBytes(UTF_8)) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             if (isEscaped) {
                 segment.writeByte(value);
                 isEscaped = false;
@@ -128,7 +130,9 @@ public final class LikePattern {
         int escapeCodePoint = getEscapeCodePoint(escape);
         StringBuilder result = new StringBuilder();
         boolean isEscaped = false;
+        int stepCount = 0;
         for (int codePoint : pattern.codePoints().toArray()) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             boolean isEscape = !isEscaped && codePoint == escapeCodePoint;
             if (isEscape || (codePoint == '\\' && !isEscaped)) {
                 result.append('\\');

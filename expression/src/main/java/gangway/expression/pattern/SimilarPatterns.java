@@ -1,5 +1,6 @@
 package gangway.expression.pattern;
 
+import gangway.expression.Checkpoints;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,9 @@ public final class SimilarPatterns {
         List<StringBuilder> parts = new ArrayList<>(List.of(new StringBuilder()));
         boolean isEscaped = false;
         int bracketDepth = 0;
+        int stepCount = 0;
         for (int codePoint : pattern.codePoints().toArray()) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             StringBuilder part = parts.getLast();
             if (isEscaped && codePoint == '"' && bracketDepth == 0) {
                 parts.add(new StringBuilder());

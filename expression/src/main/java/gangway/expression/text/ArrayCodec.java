@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.Texts;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,8 +44,10 @@ final class ArrayCodec extends TextCodec {
         }
         Matcher matcher = ELEMENT.matcher(literal);
         int position = 1;
+        int stepCount = 0;
         while (literal.startsWith("{")
                 && matcher.region(position, literal.length()).lookingAt()) {
+            stepCount = Checkpoints.passIfDue(stepCount + matcher.end() - position);
             boolean isQuoted = matcher.group(1) != null;
             String element = matcher.group(isQuoted ? 1 : 2);
             boolean isNull = !isQuoted && Ascii.equalsIgnoreCase(element, "NULL");
@@ -67,7 +70,9 @@ final class ArrayCodec extends TextCodec {
             return Joiner.on(' ').join((List<?>) value);
         }
         StringJoiner literal = new StringJoiner(",", "{", "}");
+        int stepCount = 0;
         for (Object element : (List<?>) value) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             literal.add(element == null ? "NULL" : quoteElement(elementCodec.formatValue(element)));
         }
         return literal.toString();

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.ValueErrors;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
@@ -12,10 +13,12 @@ import java.util.regex.Pattern;
 /** The hex and escape forms of bytea. A bytea value is held as its hex form. */
 public final class ByteaText {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
+    private static final CharMatcher WHITESPACE = CharMatcher.inRange('\t', ' ').and(CharMatcher.anyOf(" \t\r\n"));
 
     private ByteaText() {}
 
     public static String formatBytes(byte[] bytes) {
+        Checkpoints.passIfDue(bytes.length);
         return "\\x" + HexFormat.of().formatHex(bytes);
     }
 
@@ -24,8 +27,9 @@ public final class ByteaText {
     }
 
     public static byte[] parseHex(String digits) {
+        Checkpoints.passIfDue(digits.length());
         try {
-            return HexFormat.of().parseHex(CharMatcher.anyOf(" \t\r\n").removeFrom(digits));
+            return HexFormat.of().parseHex(WHITESPACE.removeFrom(digits));
         } catch (IllegalArgumentException exception) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data: " + exception.getMessage(), exception);

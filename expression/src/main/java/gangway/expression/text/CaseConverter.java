@@ -7,6 +7,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.TextVector;
 import gangway.columnar.simd.ByteMasks;
 import gangway.columnar.simd.TextLoops;
+import gangway.expression.Checkpoints;
 import java.util.function.IntUnaryOperator;
 
 /** Applies Unicode's one-to-one case mapping to a whole batch. Not thread-safe. */
@@ -53,7 +54,9 @@ public final class CaseConverter {
 
     /** Converts the multibyte sequences in place, or returns false at one whose length changes, as that of U+0130 does. */
     private boolean convertSequences(int length) {
+        int stepCount = 0;
         for (int start = 0; start < length; start += PART_LENGTH) {
+            stepCount = Checkpoints.passIfDue(stepCount + PART_LENGTH);
             int count = findSequences(start, Math.min(start + PART_LENGTH, length));
             for (int index = 0; index < count; index++) {
                 int offset = sequenceOffsets[index];

@@ -6,6 +6,7 @@ import gangway.columnar.ByteWords;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import java.util.HexFormat;
 
 /** Validates one UTF-8 JSON document, and reports the byte ranges of its top-level members. */
@@ -64,7 +65,9 @@ final class JsonScanner {
         if (acceptByte(terminator)) {
             return;
         }
+        int stepCount = 0;
         do {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             skipWhitespace();
             int keyStart = position;
             int keyEnd = position;

@@ -30,6 +30,7 @@ public final class JsonText {
     /** Returns the members of an object or the elements of an array, and nothing for a scalar. */
     public static List<Member> getMembers(String json) {
         Checkpoints.passIfDue(json.length()); // Callers scan each level of a nested document again.
+        Checkpoints.passSampledCheckpoint();
         Utf8Slice text = Utf8Slice.of(json);
         byte[] bytes = text.getBytes();
         List<Member> members = new ArrayList<>();
@@ -78,8 +79,11 @@ public final class JsonText {
     }
 
     public static String quoteString(String value) {
+        Checkpoints.passSampledCheckpoint();
         StringBuilder json = new StringBuilder("\"");
+        int stepCount = 0;
         for (int index = 0; index < value.length(); index++) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             char character = value.charAt(index);
             int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
             if (escapeIndex >= 0) {
@@ -100,7 +104,9 @@ public final class JsonText {
         }
         StringBuilder value = new StringBuilder();
         int index = 1;
+        int stepCount = 0;
         while (index < literal.length() - 1) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             char character = literal.charAt(index++);
             if (character != '\\') {
                 value.append(character);

@@ -112,7 +112,9 @@ public final class Utf8Slice {
 
     /** Writes the result of {@code mapper} for each code point in turn, unless it is negative. */
     public void writeMapped(IntUnaryOperator mapper, OutputBuffer output) {
+        int stepCount = 0;
         for (int offset = start; offset < end; offset += Utf8Text.getSequenceLength(bytes[offset])) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             int codePoint = mapper.applyAsInt(getCodePointAt(offset));
             if (codePoint >= 0) {
                 output.writeCodePoint(codePoint);
