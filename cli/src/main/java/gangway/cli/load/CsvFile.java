@@ -135,16 +135,21 @@ final class CsvFile implements SourceFile {
     private void visitRows(String verb, RowVisitor visitor) throws IOException {
         long firstLineNumber = layout.firstRow().number() + (hasColumnNames() ? 1 : 0);
         List<String> header = foldNames(layout.firstRow().fields());
+        RepeatedTitles titles = new RepeatedTitles(path, layout.titles());
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
             while (records.readRecord()) {
-                if (records.getLineNumber() >= firstLineNumber
-                        && !isFooter(records)
-                        && !repeatsHeader(records, header)) {
+                if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
+                    continue;
+                }
+                if (repeatsHeader(records, header)) {
+                    titles.observeHeader();
+                } else if (!titles.trySkipRow(records)) {
                     requireFieldCount(records);
                     visitor.visitRow(records);
                 }
             }
         }
+        titles.requireNoPendingTitle();
     }
 
     private static boolean isFooter(CsvRecords records) {

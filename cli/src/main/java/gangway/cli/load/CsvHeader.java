@@ -88,7 +88,7 @@ final class CsvHeader {
 
     /** Returns whether an empty row follows the title, or it is one cell of a row that a spreadsheet padded. */
     private static boolean isClearTitle(Line title, Line header) {
-        return header.number() > title.number() + 1
+        return header.number() > title.getLastLineNumber() + 1
                 || (title.countValues() == 1 && title.fields().size() > 2)
                 || title.fields().getFirst().equals("sep=");
     }
@@ -98,9 +98,7 @@ final class CsvHeader {
         Line previous = sample.get(lineIndex - 1);
         long lineNumber = sample.get(lineIndex).number();
         return lineIndex <= MAX_PREAMBLE_LINE_COUNT
-                && lineNumber
-                        > previous.number()
-                                + String.join(" ", previous.fields()).lines().count()
+                && lineNumber > previous.getLastLineNumber() + 1
                 && 2 * lineIndex < sample.size()
                 && sample.get(2 * lineIndex).number() == lineNumber + lineIndex;
     }

@@ -12,13 +12,18 @@ import java.util.TreeMap;
  * The delimiter and the first table row of a CSV file, found from its first records.
  *
  * @param firstRow the header, unless the file has none
+ * @param titles the rows above a header that was detected
  */
-record CsvLayout(char delimiter, Line firstRow) {
+record CsvLayout(char delimiter, Line firstRow, List<Line> titles) {
     private static final String DELIMITERS = ",;\t|";
     private static final int SAMPLE_SIZE = 200;
 
     /** A record and the line on which it starts. */
     record Line(long number, List<String> fields) {
+        long getLastLineNumber() {
+            return number + (String.join(" ", fields) + " ").lines().count() - 1;
+        }
+
         long countValues() {
             return fields.stream().filter(field -> !field.isBlank()).count();
         }
@@ -30,11 +35,10 @@ record CsvLayout(char delimiter, Line firstRow) {
         if (sample.isEmpty()) {
             throw new LoadException(path + " is empty");
         }
-        return new CsvLayout(
-                delimiter,
-                options.hasNoHeader || options.headerLine != null
-                        ? sample.getFirst()
-                        : CsvHeader.findHeader(path, sample));
+        Line firstRow = options.hasNoHeader || options.headerLine != null
+                ? sample.getFirst()
+                : CsvHeader.findHeader(path, sample);
+        return new CsvLayout(delimiter, firstRow, List.copyOf(sample.subList(0, sample.indexOf(firstRow))));
     }
 
     /** Returns whether the file has spaces around its delimiters, which then are no part of the values. */

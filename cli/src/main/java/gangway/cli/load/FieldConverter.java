@@ -38,6 +38,12 @@ final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
     private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|-?infinity");
+    private static final Pattern SUFFIXED_ISO_DATE = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d.+");
+    private static final Pattern LOCAL_ISO_TIMESTAMP = Pattern.compile("[-\\d]+[T ][\\d:.]+");
+    private static final TextCodec UTC_CODEC =
+            TextCodec.forType(DataType.TIMESTAMPTZ, LoadContext.createSession("UTC"));
+    private static final TextCodec OFFSET_CODEC =
+            TextCodec.forType(DataType.TIMESTAMPTZ, LoadContext.createSession("Etc/GMT+1"));
 
     /** SQL reads the offset of UTC+2 as west of Greenwich, and nearly everyone else as east. */
     static final Pattern POSIX_ZONE = Pattern.compile("(?<![/\\pL])\\pL{3,} ?[-+][0:]*[1-9]");
@@ -320,12 +326,11 @@ final class FieldConverter {
             throw createLossError("the fraction of a second");
         }
         if (type.kind() == TypeKind.DATE
-                && text.contains(":")
+                && (text.contains(":") || SUFFIXED_ISO_DATE.matcher(text).matches())
                 && DateTimes.getTimeOfDay(parseAs(TypeKind.TIMESTAMP, text)) != 0) {
             throw createLossError("the time of day");
         }
-        if (type.kind() == TypeKind.TIMESTAMP
-                && DateOrder.ZONED_TIME.matcher(text).find()) {
+        if (type.kind() == TypeKind.TIMESTAMP && hasZone(text)) {
             long instant = parseAs(TypeKind.TIMESTAMPTZ, text);
             int offsetSeconds = TimeZones.getOffsetSeconds(instant, TimeZones.parseSetting(context.options.timeZone));
             if (value - instant != offsetSeconds * DateTimes.MICROS_PER_SECOND) {
@@ -333,6 +338,14 @@ final class FieldConverter {
             }
         }
         return value;
+    }
+
+    /** The suffix of an ISO date may have any spelling of SQL. It has a zone if the session's zone does not change its instant. */
+    private static boolean hasZone(String text) {
+        return SUFFIXED_ISO_DATE.matcher(text).matches()
+                ? !LOCAL_ISO_TIMESTAMP.matcher(text).matches()
+                        && UTC_CODEC.parseValue(text).equals(OFFSET_CODEC.parseValue(text))
+                : DateOrder.ZONED_TIME.matcher(text).find();
     }
 
     private long parseAs(TypeKind kind, String text) {

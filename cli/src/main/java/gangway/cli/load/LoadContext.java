@@ -49,7 +49,11 @@ final class LoadContext {
     }
 
     SessionValues getSession() {
-        return new SessionValues(options.timeZone, 0, 0, "", "", List.of(), 0);
+        return createSession(options.timeZone);
+    }
+
+    static SessionValues createSession(String timeZone) {
+        return new SessionValues(timeZone, 0, 0, "", "", List.of(), 0);
     }
 
     /** Refuses a second currency in a column, and percentages among other numbers. {@code unit} may be empty. */

@@ -86,6 +86,9 @@ class SourceFileTest {
             Report,,~Period:,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
             Period,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
             Date:,2024-01-31~id,amount~1,7 => => id bigint, amount bigint / 1|7
+            Sales,,~name,city,n~Ann,Rome,1~Sales,,~name,city,n~Bob,, => => name text, city text, n bigint / Ann|Rome|1 / Bob|\\N|\\N
+            Period,May,~name,city,n~Ann,Rome,~name,city,n~Bob,Oslo,5 => => name text, city text, n bigint / Ann|Rome|\\N / Bob|Oslo|5
+            Ann,,~name,city,n~Ann,,~Bob,Oslo,5 => --header-line=2 => name text, city text, n bigint / Ann|\\N|\\N / Bob|Oslo|5
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
@@ -135,6 +138,10 @@ class SourceFileTest {
             a,b,c~1,"40" box",2~2,"20" box",3 => line 2: text follows the closing quote
             a;b~1;"Big" Joe => line 2: text follows the closing quote
             customer~Acme, Inc~Elm, Ltd => the header could be line 1 or line 2
+            "Customer~name",,City~Ann,Lee,Rome~Bob,Ray,Oslo => the header could be line 1 or line 3
+            May,,~name,city,n~Ann,Rome,1~June,,~name,city,n~Bob,Oslo,5 => line 4 could be a title or data
+            Ann,,~name,city,n~Ann,,~Bob,Oslo,5 => line 3 could be a title or data
+            Ann,,~name,city,n~Bob,Oslo,5~Ann,, => line 4 could be a title or data
             Betrag~12,50~7,25 => if the file has one column
             Customer,Acme~id,amount~1,5 => the header could be line 1 or line 2
             a,b~x,y~b,a~y,x => line 3 is a header with other columns or another order
@@ -166,6 +173,8 @@ class SourceFileTest {
             1.23457E+11 | NUMERIC | 123457000000
             12.5%~7% | NUMERIC | 0.125 / 0.07
             2024-01-31 10:00:00 +02:00~2024-01-31 10:00 Europe/Berlin | TIMESTAMPTZ | 2024-01-31 08:00:00+00 / 2024-01-31 09:00:00+00
+            -infinity~2024-01-01T1030~2024-01-01 10:00 Europe/London | TIMESTAMP | -infinity / 2024-01-01 10:30:00 / 2024-01-01 10:00:00
+            2024-01-01T0000~20240102~infinity~5000000-01-01 | DATE | 2024-01-01 / 2024-01-02 / infinity / 5000000-01-01
             0.10000000000000001 | DOUBLE | 0.1
             2024-01-31 23:59:59.9999999 | TIMESTAMP | 2024-01-31 23:59:59.999999
             """)
@@ -186,6 +195,11 @@ class SourceFileTest {
             36 | INTERVAL | needs a unit
             2024-01-31 10:00:00 UTC+02:00 | TIMESTAMPTZ | has two readings
             2024-01-31 10:00 GMT-2 | TIMESTAMPTZ | has two readings
+            2024-01-01 10:00:00 EST | TIMESTAMP | cannot hold an offset
+            2024-01-01 10:00:00 Asia/Tokyo | TIMESTAMP | cannot hold an offset
+            2024-01-01T1030+0200 | TIMESTAMP | cannot hold an offset
+            2024-01-01T1030 | DATE | cannot hold the time of day
+            2024-01-02 103000 | DATE | cannot hold the time of day
             2024-01-31 10:00+02 | TIMESTAMP | cannot hold an offset
             """)
     void refusesCsvValueThatTheTableWouldChange(String lines, TypeKind kind, String expectedMessage) {
