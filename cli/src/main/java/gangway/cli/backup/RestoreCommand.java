@@ -83,7 +83,8 @@ public final class RestoreCommand implements Callable<Integer> {
             throws IOException, SQLException {
         // This finds a conflict before any row is loaded.
         importDefinitions(connection, manifest);
-        connection.rollback();
+        // A stopping coordinator would end the session between two transactions that are not chained.
+        executeSql(connection, "ROLLBACK AND CHAIN");
         List<QualifiedName> damagedNames = new ArrayList<>();
         for (BackupTable table : manifest.tables()) {
             SavedTable saved = new SavedTable(table, store);
@@ -91,16 +92,14 @@ public final class RestoreCommand implements Callable<Integer> {
             if (saved.verifyRows()) {
                 String stagedName = callFunction(connection, "gangway_stage_table(?)", encodeDefinition(table));
                 restoreRows(connection, saved, name, new QualifiedName("pg_temp", stagedName));
-                connection.commit();
+                executeSql(connection, "COMMIT AND CHAIN");
             } else {
                 damagedNames.add(name);
             }
         }
         importDefinitions(connection, manifest).forEach(System.out::println);
         for (QualifiedName name : damagedNames) {
-            try (Statement statement = connection.createStatement()) {
-                statement.execute("DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
-            }
+            executeSql(connection, "DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
         }
         connection.commit();
         if (!damagedNames.isEmpty()) {
@@ -146,6 +145,12 @@ public final class RestoreCommand implements Callable<Integer> {
             objectCount += part.countObjects();
         }
         return notes;
+    }
+
+    private static void executeSql(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
     }
 
     private static String encodeDefinition(BackupTable table) {

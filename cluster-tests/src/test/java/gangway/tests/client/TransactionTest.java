@@ -2,6 +2,7 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -272,6 +273,23 @@ class TransactionTest extends ClientTestBase {
             client.assertRows("TABLE scratch", "permanent");
         }
         client.waitForRows("SELECT relpersistence FROM pg_class WHERE relname = 'scratch'", "p");
+    }
+
+    @Test
+    void terminatesSessionWhoseTemporarySchemaWasDroppedByAnother() throws SQLException {
+        client.execute("CREATE TABLE hidden AS SELECT 'permanent' AS kind");
+        try (SqlClient owner = connect(0, "admin")) {
+            String creation = "CREATE TEMPORARY TABLE hidden (kind text)";
+            owner.execute(creation, "DISCARD TEMP", "BEGIN", creation, "ROLLBACK", "DISCARD TEMP; " + creation);
+            client.execute("DROP SCHEMA %s CASCADE"
+                    .formatted(TestCluster.queryRows(
+                                    owner.connection(),
+                                    "SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
+                            .getFirst()));
+
+            owner.assertError("57P01", "DELETE FROM hidden");
+        }
+        client.assertRows("TABLE hidden", "permanent");
     }
 
     @Test

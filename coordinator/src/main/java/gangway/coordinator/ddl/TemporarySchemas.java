@@ -1,14 +1,19 @@
 package gangway.coordinator.ddl;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.SqlException;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.state.CatalogView;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class TemporarySchemas {
     private static final Logger LOG = LoggerFactory.getLogger(TemporarySchemas.class);
+    private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
     private final ControlPlane controlPlane;
     private final AtomicLong lastNumber = new AtomicLong();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
 
     public TemporarySchemas(ControlPlane controlPlane) {
         this.controlPlane = controlPlane;
@@ -44,18 +51,51 @@ public final class TemporarySchemas {
         }
     }
 
-    /** Waits for this coordinator's registration, and drops the schemas of every boot that a later one has replaced. */
-    public void dropSchemasOfEndedBoots() {
+    /**
+     * Waits for this coordinator's registration, and drops the schemas of every boot that a later one has replaced. Until
+     * {@link #stopCleanup}, it then drops those of restores whose coordinators have no lease, which are as large as a backup.
+     */
+    public void dropAbandonedSchemas() {
         Blocking.awaitFuture(controlPlane.getRegistration());
+        dropSchemas(_ -> true, _ -> true);
+        while (!Uninterruptibles.awaitUninterruptibly(stopSignal, CLEANUP_INTERVAL)) {
+            try {
+                dropSchemas(this::hasStagedTable, ReadResult.CoordinatorStatus::hasLease);
+            } catch (SqlException exception) {
+                LOG.warn("Cannot drop the tables of lost restores: {}", exception.getMessage());
+            }
+        }
+    }
+
+    public void stopCleanup() {
+        stopSignal.countDown();
+    }
+
+    /** The owner of a table that a restore has staged is the name of its schema. */
+    private boolean hasStagedTable(String schema) {
+        Catalog catalog = controlPlane.getCatalog();
+        return catalog.hasSchema(schema)
+                && catalog.getRelationIdsInSchema(schema).values().stream()
+                        .anyMatch(
+                                id -> catalog.getRelationAttributes(id).owner().equals(schema));
+    }
+
+    private void dropSchemas(Predicate<String> isCandidate, Predicate<ReadResult.CoordinatorStatus> keepsSchemas) {
         // The schemas are listed first, so that the boot of each is known to the read that follows.
         List<String> schemas = controlPlane.getCatalog().schemas().keySet().stream()
                 .filter(CatalogView::isTemporarySchema)
+                .filter(isCandidate)
                 .toList();
+        if (schemas.isEmpty()) {
+            return;
+        }
         List<ReadResult.CoordinatorStatus> latestBoots = Blocking.awaitFuture(
                         controlPlane.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class))
                 .coordinators();
         for (String schema : schemas) {
-            if (latestBoots.stream().noneMatch(boot -> schema.startsWith(getNamePrefix(boot.coordinatorId())))) {
+            if (latestBoots.stream()
+                    .filter(keepsSchemas)
+                    .noneMatch(boot -> schema.startsWith(getNamePrefix(boot.coordinatorId())))) {
                 dropSchema(schema);
             }
         }

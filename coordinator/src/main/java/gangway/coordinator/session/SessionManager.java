@@ -47,7 +47,11 @@ public final class SessionManager {
         this.services = services;
         this.directory = directory;
         temporarySchemas = new TemporarySchemas(services.getControlPlane());
-        Thread.ofVirtual().name("temporary-schema-cleanup").start(temporarySchemas::dropSchemasOfEndedBoots);
+        Thread.ofVirtual().name("temporary-schema-cleanup").start(temporarySchemas::dropAbandonedSchemas);
+    }
+
+    void stopCleanup() {
+        temporarySchemas.stopCleanup();
     }
 
     /** Opens a session with the connection's {@code database}, {@code options} and settings as {@code parameters}. */

@@ -52,6 +52,7 @@ public record SessionStack(
 
     @Override
     public void close() {
+        sessions.stopCleanup();
         directory.terminateLocalSessions();
         queries.close();
         planner.close();

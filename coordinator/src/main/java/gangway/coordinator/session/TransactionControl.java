@@ -175,7 +175,7 @@ final class TransactionControl {
                         .forEach(transaction::addChange);
             }
             session.checkDefinitionLimits();
-            transaction.commit(requestIds.createRecord());
+            session.commitChanges();
             return true;
         } catch (SqlException exception) {
             if (detectRepeatAfter(exception)) {

@@ -36,6 +36,7 @@ public final class SessionState {
     private final Identity login;
     private final int processId;
     private final String temporarySchema;
+    private volatile boolean hasCommittedTemporarySchema;
     private final Cancellation cancellation = new Cancellation();
     private final Transaction transaction;
     private final SessionMemory memory;
@@ -120,7 +121,31 @@ public final class SessionState {
     /** Returns {@code catalog} as the session's user sees it with {@code settings}. Thread-safe. */
     public CatalogView createCatalogView(Catalog catalog, Settings settings) {
         Identity identity = services.authenticator().getIdentity(catalog, login, settings.findRole());
+        checkTemporarySchema();
         return new CatalogView(createAccess(identity, catalog), services.virtualTables(), temporarySchema, settings);
+    }
+
+    /** Commits the transaction's changes together with its request ids. */
+    public void commitChanges() {
+        checkTemporarySchema();
+        boolean hasSchema = transaction.hasSchemaAfterChanges(temporarySchema, hasCommittedTemporarySchema);
+        transaction.commit(requestIds.createRecord());
+        hasCommittedTemporarySchema = hasSchema;
+    }
+
+    /** Terminates a session that has lost its temporary relations, because their names would now mean permanent ones. */
+    private void checkTemporarySchema() {
+        if (hasCommittedTemporarySchema
+                && !services.getControlPlane().getCatalog().hasSchema(temporarySchema)) {
+            SqlError error = new SqlError(
+                            SqlState.ADMIN_SHUTDOWN,
+                            "terminating connection because its temporary schema \"%s\" was dropped"
+                                    .formatted(temporarySchema))
+                    .withHint(
+                            "An administrator dropped it, its coordinator was presumed lost, or another coordinator has the same --name.");
+            terminate(error);
+            throw new SqlException(error);
+        }
     }
 
     private AccessControl createAccess(Identity identity, Catalog catalog) {

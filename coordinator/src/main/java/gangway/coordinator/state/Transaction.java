@@ -179,6 +179,20 @@ public final class Transaction {
         return !changes.isEmpty() || !writes.isEmpty();
     }
 
+    /** Returns whether {@code schema} exists after the changes, given whether it exists before them. */
+    boolean hasSchemaAfterChanges(String schema, boolean hasSchemaBefore) {
+        for (CatalogChange change : changes.reversed()) {
+            if (change instanceof CatalogChange.CreateSchema create
+                    && create.name().equals(schema)) {
+                return true;
+            }
+            if (change instanceof CatalogChange.DropSchema drop && drop.name().equals(schema)) {
+                return false;
+            }
+        }
+        return hasSchemaBefore;
+    }
+
     /** Returns the names that the changes give to temporary relations. */
     List<String> listTemporaryNames() {
         return changes.stream()
