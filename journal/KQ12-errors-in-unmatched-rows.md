@@ -18,15 +18,18 @@ A correlated subquery is evaluated for all inner rows, and joined afterwards.
 An aggregate, window or projection that can reject a row now reads only the rows that match the subquery's domain, the
 distinct outer values. That caused regressions, and [VD6](VD6-guards-make-subqueries-quadratic.md) narrowed it.
 
+The domain itself failed too, also in 0.4.0: it omitted the outer query's joins, and so computed an outer column such as
+`code::int` for the rows that they remove. Below a column that divides or parses, it now keeps them.
+
 Two cases are open, and no fix was built for them. A condition without outer columns still runs at the scan. And the domain
-may be a superset of the outer values, since it omits the outer query's joins. PostgreSQL promises no order of conditions
+may be a superset of the outer values, since it omits other joins and later conditions. PostgreSQL promises no order of conditions
 either: on 18, one `IN` and one `EXISTS` subquery of this kind failed too.
 
 ## Test
 
-`subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` failed without the fix.
+`subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` and its last three failed without the fixes.
 `SqlDifferenceTest.subqueryDoesNotFilterRowsThatNoOuterRowMatches` is expected to fail.
 
 ## Cost
 
-Such a subquery adds a join with its domain. Not measured.
+Such a subquery adds a join with its domain. A domain of a parsed column repeats the outer joins. Not measured.

@@ -26,6 +26,12 @@ that converts a date now keeps the barrier. Measurements need `SELECT` on the sc
 Left: estimates and run times depend on removed rows. A function or cast of the view's own date column still passes the
 barrier, and fails if a removed row has a date at the limits of `timestamp`.
 
+Keeping every such conversion above the barrier (`hasChosenColumns` in `BarrierRules.canPass`) was built, and ends that leak.
+It was not kept, because each view then scans and joins its whole table for `extract(year FROM day) = 2010`: with 10 million
+rows, 0.18 and 0.19 s instead of 0.06 and 0.07 s. Deciding by the column's statistics was rejected by reading: a compaction of
+95% of the rows replaces them, and `infinity` hides the greatest finite date. A fix needs a form of condition that a scan uses
+for pruning and never evaluates.
+
 ## Test
 
 `ViewSecurityTest.failsIndependentlyOfFilteredRows` (11 conditions), `convertsNoDateOfAJoinedTableForAFilteredRow` and

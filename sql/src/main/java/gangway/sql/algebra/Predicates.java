@@ -56,6 +56,20 @@ public final class Predicates {
         return RowFailures.canFail(expression) && !cannotFail(expression);
     }
 
+    /** Returns whether {@code expression} divides by a column or parses one, which are the common ways to reject a row. */
+    public static boolean dividesOrParses(Expression expression) {
+        return Expressions.containsNode(expression, node -> switch (node) {
+            case Call call ->
+                Set.of("/", "%").contains(call.getName())
+                        && !isInvariant(call.arguments().getLast());
+            case Cast(Expression operand, DataType type, boolean _) ->
+                operand.type().getRepresentation() == TypeKind.Representation.TEXT
+                        && type.getRepresentation() != TypeKind.Representation.TEXT
+                        && !isInvariant(operand);
+            default -> false;
+        });
+    }
+
     /** Returns false for a type with equal values that a function can tell apart, such as 0.0 and -0.0. */
     public static boolean areEqualValuesIdentical(DataType type) {
         return switch (type.getRepresentation()) {

@@ -3,7 +3,6 @@ package gangway.sql.analysis;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
-import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
@@ -20,7 +19,6 @@ import gangway.sql.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -137,8 +135,7 @@ final class SubqueryGuards {
             if (node instanceof QueryNode.Shared) {
                 return node;
             }
-            UnaryOperator<Expression> mapper =
-                    value -> Expressions.containsNode(value, Guard::rejectsValues) ? addGuard(value) : value;
+            UnaryOperator<Expression> mapper = value -> Predicates.dividesOrParses(value) ? addGuard(value) : value;
             return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
                 case QueryNode.Generate _ ->
                     Expressions.mapChildren(
@@ -150,20 +147,6 @@ final class SubqueryGuards {
                 case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
                 default -> value;
             });
-        }
-
-        /** Returns whether {@code operation} divides by a column or parses one. */
-        private static boolean rejectsValues(Expression operation) {
-            return switch (operation) {
-                case Expression.Call call ->
-                    Set.of("/", "%").contains(call.getName())
-                            && !Predicates.isInvariant(call.arguments().getLast());
-                case Expression.Cast(Expression operand, DataType type, boolean _) ->
-                    operand.type().getRepresentation() == TypeKind.Representation.TEXT
-                            && type.getRepresentation() != TypeKind.Representation.TEXT
-                            && !Predicates.isInvariant(operand);
-                default -> false;
-            };
         }
 
         private QueryNode guardNode(QueryNode node) {

@@ -58,13 +58,20 @@ public final class DomainSources {
     }
 
     static QueryNode findSource(QueryNode outer, BitSet columnIds) {
-        return reduceNode(outer, columnIds);
+        return reduceNode(outer, columnIds, /* isExact= */ false);
     }
 
-    private static QueryNode reduceNode(QueryNode node, BitSet ids) {
+    /** If {@code isExact}, the result has no further values, for which a column that is computed from it could fail. */
+    private static QueryNode reduceNode(QueryNode node, BitSet ids, boolean isExact) {
+        if (isExact
+                && (node instanceof Filter
+                        || node instanceof Generate
+                        || (node instanceof Join join && join.kind() != Join.Kind.LEFT))) {
+            return node;
+        }
         return switch (node) {
             case Filter filter -> {
-                QueryNode input = reduceNode(filter.input(), ids);
+                QueryNode input = reduceNode(filter.input(), ids, isExact);
                 BitSet availableIds = QueryNodes.getOutputIds(input);
                 yield QueryNodes.addFilter(
                         input,
@@ -80,27 +87,30 @@ public final class DomainSources {
                                 .filter(definition ->
                                         ids.get(definition.column().index()))
                                 .toList());
+                boolean canFail = QueryNodes.getExpressions(required).stream().anyMatch(Predicates::dividesOrParses);
                 yield QueryNodes.addColumns(
-                        reduceNode(extend.input(), addUsedIds(ids, required)), required.definitions());
+                        reduceNode(extend.input(), addUsedIds(ids, required), isExact || canFail),
+                        required.definitions());
             }
-            case Join join -> reduceJoin(join, ids);
-            case Sort sort -> sort.isLimited() && !QueryNodes.isVolatile(sort) ? sort : reduceNode(sort.input(), ids);
+            case Join join -> reduceJoin(join, ids, isExact);
+            case Sort sort ->
+                sort.isLimited() && !QueryNodes.isVolatile(sort) ? sort : reduceNode(sort.input(), ids, isExact);
             case Window _, Generate _, Expand _, Mark _ ->
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
-                        : reduceNode(QueryNodes.getInputs(node).getFirst(), ids);
+                        : reduceNode(QueryNodes.getInputs(node).getFirst(), ids, isExact);
             case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _, Shared _, SharedScan _ -> node;
         };
     }
 
-    private static QueryNode reduceJoin(Join join, BitSet ids) {
+    private static QueryNode reduceJoin(Join join, BitSet ids, boolean isExact) {
         if (join.kind() != Join.Kind.FULL
                 && !QueryNodes.getOutputIds(join.right()).intersects(ids)) {
-            return reduceNode(join.left(), ids);
+            return reduceNode(join.left(), ids, isExact);
         }
         if (join.kind() == Join.Kind.INNER
                 && !QueryNodes.getOutputIds(join.left()).intersects(ids)) {
-            return reduceNode(join.right(), ids);
+            return reduceNode(join.right(), ids, isExact);
         }
         return join;
     }
