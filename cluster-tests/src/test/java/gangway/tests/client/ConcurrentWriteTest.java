@@ -42,6 +42,25 @@ class ConcurrentWriteTest extends ClientTestBase {
     }
 
     @Test
+    void commitsAfterReadingASwapThatItRolledBack() throws SQLException {
+        client.execute("CREATE TABLE prices AS SELECT 1 AS n", "CREATE TABLE new_prices AS SELECT 2 AS n");
+        client.execute("BEGIN", "SAVEPOINT s", "DROP TABLE prices", "ALTER TABLE new_prices RENAME TO prices");
+
+        client.execute("TABLE prices", "ROLLBACK TO s", "TRUNCATE prices", "COMMIT");
+
+        client.assertRows("TABLE prices UNION ALL TABLE new_prices", "2");
+    }
+
+    @Test
+    void detectsAnAlterationAfterReadingOneThatItRolledBack() throws SQLException {
+        client.execute("CREATE TABLE fees AS SELECT 1 AS n");
+        client.execute("BEGIN", "SAVEPOINT s", "ALTER TABLE fees ADD note text", "TABLE fees", "ROLLBACK TO s");
+        otherClient.execute("ALTER TABLE fees ADD currency text");
+
+        client.assertError("40001", "DROP TABLE fees; COMMIT");
+    }
+
+    @Test
     void commitsMergesOfDifferentKeys() throws SQLException {
         String sql =
                 "BEGIN; MERGE INTO rates USING (VALUES (%s)) s (id) ON rates.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)";

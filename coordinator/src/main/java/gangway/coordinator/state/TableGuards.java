@@ -25,8 +25,8 @@ import java.util.Set;
  * table. It therefore never removes a confirmed write that it has not seen.
  */
 final class TableGuards {
-    /** A table as the transaction first read it. */
-    private record Read(TableDefinition table, long catalogVersion) {}
+    /** The committed versions of a table when the transaction first read it. */
+    private record Read(int schemaVersion, long catalogVersion) {}
 
     /** A rollback to a savepoint keeps these, because the client may have kept the rows. */
     private final Map<Long, Read> readsByTableId = new HashMap<>();
@@ -39,7 +39,10 @@ final class TableGuards {
     void recordRead(ReadSet reads) {
         for (TableDefinition table : reads.tables()) {
             if (!createdTableIds.contains(table.id())) {
-                readsByTableId.putIfAbsent(table.id(), new Read(table, reads.catalogVersion()));
+                // A table that the transaction has altered has an uncommitted schemaVersion, and a guard.
+                CatalogChange.RequireUnchanged guard = guardsByTableId.get(table.id());
+                int schemaVersion = guard == null ? table.schemaVersion() : guard.schemaVersion();
+                readsByTableId.putIfAbsent(table.id(), new Read(schemaVersion, reads.catalogVersion()));
                 readTableIdsByName.put(table.name(), table.id());
             }
         }
@@ -53,11 +56,14 @@ final class TableGuards {
         for (long tableId : listAffectedIds(change, overlay)) {
             TableDefinition table = committed.findTable(tableId);
             if (table != null) {
-                addGuard(table, committed.version());
+                addGuard(tableId, table.schemaVersion(), committed.version());
                 // If the name meant another table when the transaction copied it, a concurrent swap is a conflict too.
                 for (long readTableId : readTableIdsByName.get(
                         overlay.getTable(tableId).definition().name())) {
-                    addGuard(requireNonNull(readsByTableId.get(readTableId)).table(), committed.version());
+                    addGuard(
+                            readTableId,
+                            requireNonNull(readsByTableId.get(readTableId)).schemaVersion(),
+                            committed.version());
                 }
             }
         }
@@ -76,9 +82,7 @@ final class TableGuards {
             long readVersion = read == null ? Long.MAX_VALUE : read.catalogVersion();
             preconditions.add(new CatalogChange.RequireUnchanged(
                     tableId,
-                    read == null
-                            ? guard.schemaVersion()
-                            : Math.min(guard.schemaVersion(), read.table().schemaVersion()),
+                    read == null ? guard.schemaVersion() : Math.min(guard.schemaVersion(), read.schemaVersion()),
                     isSingleStatement ? readVersion : Math.min(readVersion, guard.catalogVersion())));
         });
         return preconditions;
@@ -101,9 +105,9 @@ final class TableGuards {
         guardsByTableId.clear();
     }
 
-    private void addGuard(TableDefinition table, long catalogVersion) {
+    private void addGuard(long tableId, int schemaVersion, long catalogVersion) {
         guardsByTableId.putIfAbsent(
-                table.id(), new CatalogChange.RequireUnchanged(table.id(), table.schemaVersion(), catalogVersion));
+                tableId, new CatalogChange.RequireUnchanged(tableId, schemaVersion, catalogVersion));
     }
 
     private static Collection<Long> listAffectedIds(CatalogChange change, Catalog catalog) {
