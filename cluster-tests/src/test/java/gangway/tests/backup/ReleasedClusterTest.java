@@ -107,6 +107,23 @@ class ReleasedClusterTest {
         }
     }
 
+    /** The archive has the ticket of this insert. Release 0.2.0 shortened its text without an ellipsis. */
+    @Test
+    void recognizesTheRepeatOfALongStatement() throws Exception {
+        String body =
+                "{\"sql\": \"INSERT INTO notes VALUES ('%s')\", \"request_id\": \"long\"}".formatted("x".repeat(6000));
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            installArchive(new ReleaseArchive("0.2.0-long-statement.tar.gz"), cluster);
+            startArchivedCluster(cluster);
+
+            assertThat(List.of(body, body.replace('x', 'y')))
+                    .map(text -> cluster.sendHttp(0, "admin", "POST", "/v1/queries", text)
+                            .statusCode())
+                    .containsExactly(202, 409);
+            assertThat(cluster.queryRows("SELECT count(*) FROM notes")).containsExactly("1");
+        }
+    }
+
     @Test
     @EnabledIfSystemProperty(named = "gangway.release", matches = ".+")
     void writesTheArchiveOfANewRelease() throws Exception {

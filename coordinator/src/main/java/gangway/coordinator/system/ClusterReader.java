@@ -29,7 +29,8 @@ public final class ClusterReader {
     /** Long enough for several elections. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final String ELLIPSIS = "...";
+    /** A ticket of any release has at least this many characters of a longer statement. */
+    private static final int MIN_RETAINED_SQL_LENGTH = 2047;
 
     private final ControlPlane controlPlane;
 
@@ -72,8 +73,7 @@ public final class ClusterReader {
         if (sql.equals(request.sql())) {
             return true;
         }
-        // A ticket has only the start of a long statement.
-        if (!sql.endsWith(ELLIPSIS) || !request.sql().regionMatches(0, sql, 0, sql.length() - ELLIPSIS.length())) {
+        if (!request.sql().regionMatches(0, sql, 0, MIN_RETAINED_SQL_LENGTH)) {
             return false;
         }
         long hash = readState(
