@@ -40,11 +40,13 @@ final class AnalysisReservation {
 
     /**
      * Returns whether a granted statement may repeat its analysis. It asks for no more than queued ones leave free. Another
-     * team's running statements may hold that, so one statement of each team may reserve up to twice the capacity in total.
+     * team's running statements may hold that, so each team may reserve its share and one more statement, up to twice the
+     * capacity in total.
      */
     boolean tryReserveForGrant() {
         long byteCount = Math.min(analysisBytes, capacityBytes / 3);
-        if (analysisBytes <= MAX_UNCOUNTED_RUNNING_BYTES || tryReplaceReservation(byteCount, capacityBytes)) {
+        long maxTotalBytes = account.isWithinShare(byteCount, capacityBytes) ? 2 * capacityBytes : capacityBytes;
+        if (analysisBytes <= MAX_UNCOUNTED_RUNNING_BYTES || tryReplaceReservation(byteCount, maxTotalBytes)) {
             return true;
         }
         if (overcommittedTeams.add(team)) {

@@ -91,6 +91,10 @@ public final class SharedResource {
         }
     }
 
+    private static long getLendableBytes(long maxTotalBytes) {
+        return maxTotalBytes - maxTotalBytes / 8;
+    }
+
     private long getTeamBytes(String team) {
         TeamAccounts teamAccounts = accountsByTeam.get(team);
         return teamAccounts == null ? 0 : teamAccounts.reservedBytes;
@@ -125,18 +129,25 @@ public final class SharedResource {
          */
         public boolean tryReserve(long byteCount, long maxTotalBytes) {
             synchronized (lock) {
-                long teamBytes = getTeamBytes(owner.team());
-                long lendableBytes = maxTotalBytes - maxTotalBytes / 8;
-                long shareBytes = lendableBytes / (accountsByTeam.size() + (teamBytes == 0 ? 1 : 0));
                 boolean isWithinShare =
-                        teamBytes + byteCount <= shareBytes || heldBytes + byteCount <= SMALL_ACCOUNT_BYTES;
+                        isWithinShare(byteCount, maxTotalBytes) || heldBytes + byteCount <= SMALL_ACCOUNT_BYTES;
                 if (isClosed
                         || heldBytes + byteCount > limits.maxAccountBytes()
-                        || reservedBytes + byteCount > (isWithinShare ? maxTotalBytes : lendableBytes)) {
+                        || reservedBytes + byteCount
+                                > (isWithinShare ? maxTotalBytes : getLendableBytes(maxTotalBytes))) {
                     return false;
                 }
                 addBytes(byteCount);
                 return true;
+            }
+        }
+
+        /** Returns whether the team, with {@code addedBytes}, would hold at most its share of {@code maxTotalBytes}. */
+        public boolean isWithinShare(long addedBytes, long maxTotalBytes) {
+            synchronized (lock) {
+                long teamBytes = getTeamBytes(owner.team());
+                return teamBytes + addedBytes
+                        <= getLendableBytes(maxTotalBytes) / (accountsByTeam.size() + (teamBytes == 0 ? 1 : 0));
             }
         }
 
