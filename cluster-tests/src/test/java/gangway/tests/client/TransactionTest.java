@@ -31,6 +31,23 @@ class TransactionTest extends ClientTestBase {
     }
 
     @Test
+    void cursorAndLockLastForTheImplicitBlockOfAScript() throws Exception {
+        client.execute("CREATE TABLE fetched_in_script AS SELECT generate_series(1, 3) AS n");
+        client.assertError("25P01", "DECLARE c CURSOR FOR TABLE fetched_in_script");
+        try (WireClient wire = WireClient.openSession(getSqlPort(0), "admin")) {
+            wire.sendMessage('Q', "SET default_transaction_isolation = 'repeatable read'");
+            wire.readReplies();
+            wire.sendMessage(
+                    'Q',
+                    "LOCK fetched_in_script IN ACCESS SHARE MODE; DECLARE c CURSOR FOR TABLE fetched_in_script; FETCH 2 FROM c");
+            assertThat(wire.readReplies()).contains("C:FETCH 2");
+
+            wire.sendMessage('Q', "FETCH c");
+            assertThat(wire.readReplies()).anyMatch(reply -> reply.contains("34000"));
+        }
+    }
+
+    @Test
     void recoversFromAnErrorAtASavepoint() throws SQLException {
         client.execute(
                 "CREATE TABLE saved (a int NOT NULL)",

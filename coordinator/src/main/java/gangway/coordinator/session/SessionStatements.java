@@ -177,7 +177,7 @@ final class SessionStatements {
             SessionStatement.DeclareCursor statement, PreparedStatement prepared, List<@Nullable Object> parameters) {
 
         if (!statement.isHoldable()) {
-            session.getTransaction().requireBlock("DECLARE CURSOR");
+            session.getTransaction().requireSeveralStatements("DECLARE CURSOR");
         }
         portals.checkNameIsFree(statement.name());
         StatementResult.Rows rows = transactionControl.retryAsRepeat(() -> {

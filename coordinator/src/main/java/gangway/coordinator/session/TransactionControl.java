@@ -223,7 +223,7 @@ final class TransactionControl {
 
     /** A snapshot keeps the tables readable as they are, which is all that this lock promises. */
     void lockForReading(SessionStatement.LockForReading lock) {
-        transaction.requireBlock("LOCK TABLE");
+        transaction.requireSeveralStatements("LOCK TABLE");
         if (!session.getSettings().getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
             throw SqlException.createUnsupported("LOCK outside a REPEATABLE READ transaction");
         }

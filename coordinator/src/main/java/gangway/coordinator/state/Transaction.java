@@ -375,6 +375,13 @@ public final class Transaction {
         }
     }
 
+    /** Like {@link #requireBlock}, but also accepts the implicit block of a script or a pipeline. */
+    public void requireSeveralStatements(String command) {
+        if (isSingleStatement()) {
+            requireBlock(command);
+        }
+    }
+
     public void requireSingleStatement(String command) {
         if (!isSingleStatement()) {
             throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
