@@ -61,6 +61,26 @@ class LaggingCatalogTest extends ClientTestBase {
         }
     }
 
+    @Test
+    void insertFindsTheTableThatReplacedAView() throws Exception {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            client.execute("DROP TABLE IF EXISTS totals; CREATE VIEW totals AS SELECT 1 AS id");
+            List<String> replies = sendAfterChange(
+                    "DROP VIEW totals; CREATE TABLE totals (id int)",
+                    wire -> wire.sendMessage('Q', "INSERT INTO totals VALUES (1)"));
+
+            assertThat(replies).contains("C:INSERT 0 1");
+        }
+    }
+
+    @Test
+    void explainDoesNotFindADroppedTable() throws Exception {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            assertThat(sendAfterChange("DROP TABLE deliveries", wire -> wire.sendMessage('Q', "EXPLAIN " + SELECT_SQL)))
+                    .anyMatch(reply -> reply.contains("42P01"));
+        }
+    }
+
     /** Commits {@code change} and sends {@code request} while the request's coordinator is paused. Returns the replies. */
     private List<String> sendAfterChange(String change, Request request) throws Exception {
         client.execute("DROP TABLE IF EXISTS deliveries, report; CREATE TABLE deliveries (id int, delivered_at date)");

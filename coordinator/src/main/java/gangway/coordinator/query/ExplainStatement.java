@@ -38,6 +38,10 @@ public final class ExplainStatement {
 
     public StatementResult explainQuery(AnalyzedQuery query, List<@Nullable Object> parameters, List<Option> options) {
         boolean isAnalyze = parseOptions(options);
+        if (!isAnalyze) {
+            // No grant will reveal a newer definition.
+            session.synchronizeCatalog();
+        }
         long startNanos = System.nanoTime();
         QueryInvocation invocation = queries.bindQuery(query, parameters);
         List<String> lines = new ArrayList<>();

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRunner {
 
     /** The SQLSTATE classes that an old definition can cause. Even 42601 can: an INSERT may fill a new column. */
-    private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES = ImmutableSet.of("22", "3F", "42");
+    private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES = ImmutableSet.of("0A", "22", "3F", "42");
 
     private final SessionState session;
     private final SessionDirectory directory;
