@@ -60,6 +60,52 @@ class RequestIdTest extends ClientTestBase {
         otherClient.execute("COMMIT");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"})
+    void repeatReadsAWriteOnceThatPrecedesSetConfig(String beginSql) throws SQLException {
+        String script =
+                "%s; UPDATE report SET n = n + 1; SELECT set_config('gangway.request_id', '%s', false); TABLE report; COMMIT"
+                        .formatted(beginSql, requestId);
+        List<String> expectedReplies = collectReplies(client, script);
+
+        assertThat(collectReplies(otherClient, script)).isEqualTo(expectedReplies);
+        client.assertRows("TABLE report", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ANALYZE report",
+                "VACUUM ANALYZE report",
+                "BEGIN; CREATE TABLE rebuilt AS TABLE report; ANALYZE rebuilt; DROP TABLE report; ALTER TABLE rebuilt RENAME TO report; COMMIT"
+            })
+    void repeatSkipsAnalyze(String script) throws SQLException {
+        List<Integer> counts = runScript(client, setId + "; " + script);
+
+        assertThat(runScript(otherClient, setId + "; " + script)).isEqualTo(counts);
+        otherClient.execute("UPDATE report SET n = 2");
+        client.assertRows("TABLE report", "2");
+    }
+
+    @Test
+    void retryOfARepeatableReadScriptReadsOneSnapshot() throws SQLException {
+        client.execute("SET default_transaction_isolation = 'repeatable read'");
+        assertThat(runTwoQueries()).containsExactly(1, 1);
+        otherClient.execute("UPDATE report SET n = 2");
+
+        assertThat(runTwoQueries()).containsExactly(2, 2);
+    }
+
+    @Test
+    void repeatableReadFailsOnceAfterAReadThatGotAnEarlierResult() throws SQLException {
+        client.execute("SET default_transaction_isolation = 'repeatable read'", setId, "SELECT sum(n) FROM report");
+        client.execute("UPDATE report SET n = 2", setId);
+        client.assertRows("SELECT sum(n) FROM report", "1");
+
+        SqlClient.assertSqlState("40001", this::runTwoQueries);
+        assertThat(runTwoQueries()).containsExactly(2, 2);
+    }
+
     @Test
     void refusesOtherWritesUnderACommittedId() throws SQLException {
         String original = "INSERT INTO report VALUES (2); INSERT INTO report VALUES (3)";
@@ -68,6 +114,7 @@ class RequestIdTest extends ClientTestBase {
         for (String sql : List.of(
                 "INSERT INTO report VALUES (4)",
                 "TRUNCATE report",
+                "ANALYZE report",
                 "INSERT INTO report VALUES (2)",
                 original + "; DELETE FROM report")) {
             client.execute(setId);
@@ -337,6 +384,20 @@ class RequestIdTest extends ClientTestBase {
             assertThat(statement.getResultSet().next()).isTrue();
             return statement.getResultSet().getInt(1);
         }
+    }
+
+    /** Runs two queries in one transaction with the request id and without a block, and returns their values. */
+    private List<Integer> runTwoQueries() throws SQLException {
+        client.execute(setId);
+        List<Integer> values = new ArrayList<>();
+        try (Statement statement = client.connection().createStatement()) {
+            statement.execute("SELECT sum(n) FROM report; TABLE report");
+            do {
+                assertThat(statement.getResultSet().next()).isTrue();
+                values.add(statement.getResultSet().getInt(1));
+            } while (statement.getMoreResults());
+        }
+        return values;
     }
 
     /** Returns the row count of each write of {@code script}, and the first value of each query. */

@@ -73,7 +73,7 @@ class ResultDescriptionTest extends ClientTestBase {
 
         client.execute("SET gangway.request_id = 'balances'");
 
-        client.assertError("22023", "TABLE balances");
+        client.assertRows("TABLE balances", "900.00|10.00");
     }
 
     private static List<String> executeStatement(WireClient wire, String name) throws IOException {

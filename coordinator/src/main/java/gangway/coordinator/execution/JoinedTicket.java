@@ -43,8 +43,8 @@ final class JoinedTicket {
         }
         if (!OutputColumn.haveSameNamesAndTypes(result.getColumns(), specification.columns())) {
             throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "ticket %s succeeded, but its result has other columns than the statement".formatted(ticketId));
         }
         ResultSpool spool = specification.createSpool(services.spoolSpace(), /* hasPriority= */ false);
 

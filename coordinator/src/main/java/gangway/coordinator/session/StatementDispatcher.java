@@ -182,6 +182,11 @@ final class StatementDispatcher {
         return switch (syntax) {
             case SessionStatement statement ->
                 sessionStatements.executeStatement(statement, prepared, parameters, this);
+            case SchemaStatement.Maintain maintain
+            when maintain.options().contains("analyze") && recorder.isRepeat() -> {
+                session.getRequestIds().recordSkippedAnalyze();
+                yield new StatementResult.Command(maintain.commandTag());
+            }
             case SchemaStatement statement ->
                 new StatementResult.Command(new SchemaStatements(session, queries)
                         .executeStatement(statement, prepared.parameterTypes(), parameters));

@@ -54,6 +54,7 @@ public final class RequestIds {
 
     private @Nullable RequestRecord original;
     private boolean hasCheckedTemporaryNames;
+    private boolean hasSkippedAnalyze;
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
@@ -101,9 +102,12 @@ public final class RequestIds {
         return original != null;
     }
 
-    /** Returns whether {@link #isRepeat} has found no commit, which a concurrent transaction may have made since. */
+    /**
+     * Returns whether an id may have a commit that {@link #isRepeat} has not found: one that a concurrent transaction has
+     * made since, or one of an id that {@code set_config} has set after a write.
+     */
     public boolean mayBecomeRepeat() {
-        return original == null && !checkedIds.isEmpty();
+        return original == null && (!checkedIds.isEmpty() || (hasStatements() && !transactionIds.isEmpty()));
     }
 
     /** Asks for the ids that the transaction already has, so that a snapshot taken next includes any commit found. */
@@ -118,8 +122,8 @@ public final class RequestIds {
     }
 
     /**
-     * Precedes each write. A write may rely on its transaction's reads, so a retry must run those again, and a transaction
-     * that has already got an earlier result fails with 40001.
+     * Precedes each write, which may rely on its transaction's reads, and each use of a snapshot, which must agree with
+     * them. A retry then runs those reads again, and a transaction that has already got an earlier result fails with 40001.
      */
     public void forgetRetainedReads() {
         for (RetainedRead read : retainedReads) {
@@ -131,15 +135,20 @@ public final class RequestIds {
         if (!retainedReads.isEmpty()) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
-                    "the transaction cannot write, because its read got the earlier result of ticket %s"
+                    "the transaction cannot continue, because its read got the earlier result of ticket %s"
                             .formatted(retainedReads.getFirst().ticketId()),
                     "Retry the transaction, whose read will then run again.");
         }
     }
 
-    /** Returns whether the transaction has run or skipped a write or a schema change. */
+    /** Returns whether the transaction has run or skipped a write or a schema change, or has skipped an {@code ANALYZE}. */
     public boolean hasStatements() {
-        return !log.isEmpty();
+        return !log.isEmpty() || hasSkippedAnalyze;
+    }
+
+    /** An {@code ANALYZE} commits statistics, and with them the ids, but is not in the log that a repeat must match. */
+    public void recordSkippedAnalyze() {
+        hasSkippedAnalyze = true;
     }
 
     /** The time zone is not hashed, because drivers take it from their host, and a retry may run on another. */
@@ -224,7 +233,7 @@ public final class RequestIds {
     public void requireCompleteRepeat() {
         RequestRecord recorded = requireNonNull(original);
         // Changes without a statement come from a function, and can't be compared.
-        if (log.isEmpty()
+        if (!hasStatements()
                 || !log.hasSameStatements(recorded.statements())
                 || !new HashSet<>(recorded.keys()).containsAll(listKeys())) {
             throw createAlreadyCommittedError();
@@ -261,6 +270,7 @@ public final class RequestIds {
         checkedIds.clear();
         original = null;
         hasCheckedTemporaryNames = false;
+        hasSkippedAnalyze = false;
         retainedReads.clear();
     }
 

@@ -189,6 +189,8 @@ public final class SessionState {
     public void startDataAccess() {
         if (transaction.needsSnapshot()) {
             requestIds.checkAttachedIds();
+        } else if (transaction.hasSnapshot()) {
+            requestIds.forgetRetainedReads();
         }
         transaction.startDataAccess(latestIdentity.team());
     }
