@@ -27,7 +27,7 @@ either: on 18, one `IN` and one `EXISTS` subquery of this kind failed too.
 
 ## Test
 
-`subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` and its last three failed without the fixes.
+`subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` and three with a parsed or divided outer column failed without the fixes.
 `SqlDifferenceTest.subqueryDoesNotFilterRowsThatNoOuterRowMatches` is expected to fail.
 
 ## Cost

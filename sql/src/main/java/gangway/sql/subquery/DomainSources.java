@@ -46,12 +46,15 @@ public final class DomainSources {
     public static @Nullable QueryNode findSafeSource(QueryNode outer, BitSet columnIds) {
         QueryNode source = findSource(outer, columnIds);
         List<QueryNode> nodes = QueryNodes.listNodes(source);
+        // Otherwise the source may omit an operator that guards a filter.
+        boolean isFilteredScan = QueryNodes.listNodes(outer).stream()
+                .allMatch(node -> node instanceof Scan || node instanceof Filter || node instanceof Extend);
         boolean isSafe = nodes.size() <= MAX_SAFE_NODE_COUNT
                 && Repeatability.isRepeatable(source)
                 && QueryNodes.getFreeIds(source).isEmpty()
                 && nodes.stream().noneMatch(node -> node instanceof WorkTable || node instanceof Generate)
                 && nodes.stream()
-                        .filter(node -> !(node instanceof Filter))
+                        .filter(node -> !(node instanceof Filter && isFilteredScan))
                         .flatMap(node -> QueryNodes.getExpressions(node).stream())
                         .noneMatch(Predicates::canRejectRow);
         return isSafe ? source : null;
@@ -70,6 +73,10 @@ public final class DomainSources {
             return node;
         }
         return switch (node) {
+            // No such condition passes a window in the outer query, so a filter on a rank can guard it.
+            case Filter filter
+            when Predicates.dividesOrParses(filter.condition())
+                    && QueryNodes.listNodes(filter).stream().anyMatch(Window.class::isInstance) -> filter;
             case Filter filter -> {
                 QueryNode input = reduceNode(filter.input(), ids, isExact);
                 BitSet availableIds = QueryNodes.getOutputIds(input);
