@@ -126,7 +126,10 @@ final class AggregationBuilder {
 
     private void addGroupingMasks(Expression setIndex) {
         List<Definition<Expression>> masks = new ArrayList<>();
-        scope.calls().groupings.forEach((arguments, column) -> {
+        scope.calls().groupings.forEach((writtenArguments, column) -> {
+            List<Expression> arguments = writtenArguments.stream()
+                    .map(argument -> context.equivalence.findEquivalent(argument, keyColumns.keySet()))
+                    .toList();
             if (!keyColumns.keySet().containsAll(arguments)) {
                 throw new SqlException(
                         SqlState.GROUPING_ERROR,

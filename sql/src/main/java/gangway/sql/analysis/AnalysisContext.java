@@ -51,6 +51,7 @@ final class AnalysisContext {
     final Map<Integer, String> droppedColumnNames = new HashMap<>();
 
     final DeferredGuards deferredGuards = new DeferredGuards(allocator);
+    final SubqueryEquivalence equivalence = new SubqueryEquivalence();
     final ReferenceRecorder references = new ReferenceRecorder();
     final ColumnNames columnNames = new ColumnNames();
     final CommonTables commonTables = new CommonTables(this);

@@ -27,6 +27,8 @@ final class GroupKeyResolver {
     private final SelectList selectList;
     private final IdentityHashMap<SqlExpression, Expression> itemValues;
     private final List<Expression> fieldValues;
+    /** The result columns and the keys so far, which a later key may repeat. */
+    private final List<Expression> knownValues;
     /** For each key, the index of the first result column through which it was named. */
     private final Map<Expression, Integer> fieldIndexesByKey = new HashMap<>();
 
@@ -41,6 +43,7 @@ final class GroupKeyResolver {
         this.selectList = selectList;
         this.itemValues = itemValues;
         fieldValues = new ArrayList<>(Field.getValues(selectList.fields()));
+        knownValues = new ArrayList<>(fieldValues);
     }
 
     static boolean hasOneSet(QueryBody.Select select) {
@@ -91,7 +94,8 @@ final class GroupKeyResolver {
                     : selectList.resolveItem("GROUP BY", item, analyzer);
         }
         scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.AGGREGATE, FunctionKind.WINDOW);
-        return Literals.resolveUnknown(key);
+        knownValues.add(context.equivalence.findEquivalent(key, knownValues));
+        return Literals.resolveUnknown(knownValues.getLast());
     }
 
     /** Like {@link #resolveKey}, but copies a key that another result column already stands for. */

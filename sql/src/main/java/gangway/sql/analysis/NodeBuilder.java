@@ -167,7 +167,12 @@ final class NodeBuilder {
                         Constant.TRUE);
     }
 
-    private Subquery prepareSubquery(Subquery subquery) {
+    private Subquery prepareSubquery(Subquery original) {
+        Subquery subquery = switch (original) {
+            case Subquery.SingleRow _ -> original;
+            case Subquery.AnyRow any -> new Subquery.AnyRow(any.query(), matchGroupKeys(any.test()), any.result());
+            case Subquery.SharedValue _ -> original.mapExpressions(this::matchGroupKeys);
+        };
         Subquery rewritten =
                 groupedColumns == null ? subquery : subquery.mapExpressions(groupedColumns::rewriteOuterReferences);
         attachSubqueries(rewritten.getFreeIds());
@@ -175,6 +180,24 @@ final class NodeBuilder {
     }
 
     private Expression rewriteExpression(Expression expression) {
-        return groupedColumns == null ? expression : groupedColumns.rewriteExpression(expression);
+        return groupedColumns == null ? expression : groupedColumns.rewriteExpression(matchGroupKeys(expression));
+    }
+
+    /** Replaces each repetition of a group key that has a subquery by the key's column. */
+    private Expression matchGroupKeys(Expression expression) {
+        if (groupedColumns == null
+                || !context.containsSubquery(expression)
+                || groupedColumns.keys().keySet().stream().noneMatch(context::containsSubquery)
+                // Like a constant, an argument without input columns keeps its value.
+                || Expressions.getColumnIndexes(expression).stream()
+                        .flatMap(id -> context.findUsedIds(id).stream())
+                        .allMatch(context.subqueries::containsKey)) {
+            return expression;
+        }
+        Expression key = groupedColumns
+                .keys()
+                .get(context.equivalence.findEquivalent(
+                        expression, groupedColumns.keys().keySet()));
+        return key != null ? key : Expressions.mapChildren(expression, this::matchGroupKeys);
     }
 }

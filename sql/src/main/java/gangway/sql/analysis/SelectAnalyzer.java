@@ -66,9 +66,13 @@ final class SelectAnalyzer {
                 itemValues);
         List<Set<Expression>> sets = keyResolver.resolveSets(select);
         SelectList selectList = keyResolver.getSelectList();
-        List<OrderKey> ordering = selectList.resolveOrderBy(orderBy, expressions);
+        List<Expression> knownValues = new ArrayList<>(Field.getValues(selectList.fields()));
+        UnaryOperator<Expression> matcher = value -> context.equivalence.findEquivalent(value, knownValues);
+        List<OrderKey> ordering = OrderKey.mapExpressions(selectList.resolveOrderBy(orderBy, expressions), matcher);
+        ordering.forEach(key -> knownValues.add(key.expression()));
         List<Expression> distinctOn = select.distinctOn().stream()
                 .map(item -> Literals.resolveUnknown(selectList.resolveItem("DISTINCT ON", item, expressions)))
+                .map(matcher)
                 .toList();
         checkDistinctOrder(selectList, distinctOn, ordering);
 

@@ -113,7 +113,7 @@ final class SubqueryAnalyzer {
 
     private Expression registerDisjunction(QueryNode query, Expression test) {
         ColumnReference result = context.allocator.createColumn(DataType.BOOLEAN);
-        context.subqueries.put(result.index(), new Subquery.AnyRow(query, test, result));
+        registerSubquery(result, new Subquery.AnyRow(query, test, result));
         return result;
     }
 
@@ -142,7 +142,12 @@ final class SubqueryAnalyzer {
                                 : node))
                 .toList();
         Subquery subquery = new Subquery.SingleRow(new Extend(query, Definition.fromMap(results)));
-        results.values().forEach(column -> context.subqueries.put(column.index(), subquery));
+        results.values().forEach(column -> registerSubquery(column, subquery));
         return renamed;
+    }
+
+    private void registerSubquery(ColumnReference result, Subquery subquery) {
+        context.subqueries.put(result.index(), subquery);
+        context.equivalence.addSubquery(result, subquery);
     }
 }
