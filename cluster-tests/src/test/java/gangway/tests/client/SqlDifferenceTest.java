@@ -71,6 +71,44 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "WQ3: a condition runs for the rows that EXCEPT removes",
+            withExceptions = AssertionError.class)
+    void conditionSkipsTheRowsThatExceptRemoves() {
+        assertSucceeds("SELECT * FROM (SELECT quantity FROM lines EXCEPT SELECT 0) q WHERE 1 / quantity > 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "WQ3: a false guard gives an ON condition a count of 0",
+            withExceptions = AssertionError.class)
+    void guardDoesNotFailAJoinCondition() {
+        assertSucceeds("""
+                SELECT CASE WHEN id > 1 THEN (
+                    SELECT count(*) FROM lines JOIN (SELECT count(*) AS n FROM lines WHERE 6 / id > 1) c ON id > 3 / n) END
+                FROM orders""");
+    }
+
+    @Test
+    @ExpectedToFail(value = "WQ4: a percentile's fraction cannot be a subquery", withExceptions = AssertionError.class)
+    void acceptsASubqueryAsAFraction() {
+        assertSucceeds("SELECT percentile_cont((SELECT 0.5)) WITHIN GROUP (ORDER BY id) FROM lines");
+    }
+
+    @Test
+    @ExpectedToFail(value = "WQ4: a frame offset cannot be a subquery", withExceptions = AssertionError.class)
+    void acceptsASubqueryAsAFrameOffset() {
+        assertSucceeds("SELECT sum(id) OVER (ORDER BY id ROWS (SELECT max(id) FROM orders) PRECEDING) FROM lines");
+    }
+
+    @Test
+    @ExpectedToFail(value = "WQ4: two number templates with FM differ", withExceptions = AssertionError.class)
+    void matchesPostgresForFillModeTemplates() throws SQLException {
+        client.assertRows(
+                "SELECT to_char(-1.5, 'FM990V99S'), to_number(' 1,234,567.89', 'FM9,999,999.90')", "-150|1234567");
+    }
+
+    @Test
     void regclassLiteralOfAViewIgnoresTheReadersSearchPath() throws SQLException {
         client.execute(
                 "CREATE VIEW named AS SELECT 'lines'::regclass::text AS name, '0'::regclass::int AS zero",

@@ -1,0 +1,26 @@
+# WQ4: Subqueries as constant arguments, and two number templates (open)
+
+## Found by
+
+The independent test of query answers. 0.4.0 has them too.
+
+## Symptom
+
+A subquery as a percentile's fraction gives 42803, and as a frame offset 42P10. `to_char(-1.5, 'FM990V99S')` is `150-` instead of
+`-150`, and `to_number(' 1,234,567.89', 'FM9,999,999.90')` keeps the fraction that PostgreSQL drops.
+
+## Cause
+
+The result of a subquery is a column, which those arguments must not use. The templates were not traced.
+
+## Fix
+
+None was attempted.
+
+## Test
+
+Three tests of `SqlDifferenceTest` are expected to fail.
+
+## Cost
+
+None.
