@@ -27,6 +27,7 @@ import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.manager.ManagerController;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.RecoveryPins;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
@@ -310,13 +311,35 @@ final class StorageProtocolTest {
     void keepsAtMostOneOldCopyOfATableForAManagerThatIsDown() {
         createTables(1);
         int filesPerCopy = getWorker(0).files.size();
-        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
         for (int count = 0; count < 10; count++) {
             writeTable(1, /* isCompaction= */ true);
             fixture.advanceTime(10_000);
         }
 
         assertThat(getWorker(0).files).hasSizeLessThanOrEqualTo(2 * filesPerCopy);
+    }
+
+    @Test
+    void keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates() {
+        createTables(1);
+        Set<FileId> expectedFiles = Set.copyOf(getWorker(0).files);
+        ClusterSnapshot absentState = fixture.manager.createSnapshot();
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(absentState.stateIndex(), Long.MAX_VALUE, absentState.stateIndex()));
+        for (int count = 0; count < 10; count++) {
+            writeTable(1, /* isCompaction= */ true);
+            fixture.advanceTime(10_000);
+        }
+
+        assertThat(Sets.difference(getWorker(0).files, listFilesByWorker(true).get(getWorker(0))))
+                .isNotEmpty()
+                .isEqualTo(expectedFiles);
+        recoverCluster(absentState);
+        fixture.advanceTime(30_000);
+        assertThat(getWorker(0).files).isEqualTo(expectedFiles);
+        assertDisksMatchCatalog();
     }
 
     /** A manager grants nothing while it applies an entry. CPU time excludes the waits of a loaded machine. */
@@ -448,13 +471,15 @@ final class StorageProtocolTest {
         createTables(1);
         long writeId = openWrite();
         storeFiles(1, writeId, /* isCompaction= */ false);
-        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
 
         coordinator.performEffects(coordinator.controller.abortWrites(List.of(writeId), ControlFixture.CANCELLED));
         fixture.advanceTime(25_000);
         assertThat(getWorker(0).files).contains(new FileId(1, 0, writeId));
 
-        fixture.manager.setReplicatedStateIndex(fixture.manager.getState().getStateIndex());
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
         fixture.advanceTime(1_200);
         assertDisksMatchCatalog();
     }

@@ -5,6 +5,7 @@ import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.RecoveryPins;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.ReplicationProgress;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class ControllerHost implements RaftHost {
     private final ManagerController controller;
     private final LogApplier applier;
-    private final RecoveryHorizon recoveryHorizon = new RecoveryHorizon();
+    private final RecoveryHorizon recoveryHorizon;
     private final OrderedSender orderedSender;
     private final DeferredSender manifestSender;
     private final DeferredSender replySender;
@@ -43,7 +44,8 @@ final class ControllerHost implements RaftHost {
         replySender = new DeferredSender(endpoint, createExecutor("reply-sender", 2));
         controller =
                 new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, backgroundExecutor);
-        controller.setReplicatedStateIndex(0);
+        controller.setRecoveryPins(RecoveryPins.ALL);
+        recoveryHorizon = new RecoveryHorizon(controller);
         applier = new LogApplier(controller);
         orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
         this.peers = peers;
@@ -61,8 +63,7 @@ final class ControllerHost implements RaftHost {
     }
 
     void onTick(ReplicationProgress progress) {
-        controller.setReplicatedStateIndex(
-                recoveryHorizon.updateStateIndex(progress, controller.getState().getStateIndex(), clock.getAsLong()));
+        controller.setRecoveryPins(recoveryHorizon.updatePins(progress, clock.getAsLong()));
         controller.onTick(clock.getAsLong());
     }
 

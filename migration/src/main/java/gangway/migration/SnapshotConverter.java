@@ -4,6 +4,7 @@ import gangway.control.state.AdmissionPass;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.CoordinatorRegistry;
 import java.util.List;
+import java.util.Map;
 
 /** Converts a snapshot of release 0.2.0 in which every lease has expired. */
 final class SnapshotConverter {
@@ -23,6 +24,7 @@ final class SnapshotConverter {
                 List.of(),
                 List.of(),
                 AdmissionPass.Snapshot.EMPTY,
-                null);
+                null,
+                Map.of());
     }
 }

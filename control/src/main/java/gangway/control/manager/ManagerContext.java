@@ -1,5 +1,6 @@
 package gangway.control.manager;
 
+import gangway.control.protocol.RecoveryPins;
 import gangway.control.state.ClusterStateMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,7 @@ final class ManagerContext {
     ClusterStateMachine state = new ClusterStateMachine();
     long leaderTerm = NOT_LEADER;
 
-    /** Forced recovery may return to any state from this index on, so workers keep the files of those states. */
-    long replicatedStateIndex = Long.MAX_VALUE - 1;
+    RecoveryPins recoveryPins = RecoveryPins.NONE;
 
     ManagerContext(Consumer<String> warnings) {
         this.warnings = warnings;

@@ -5,6 +5,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ReleaseVersion;
 import gangway.control.health.HealthAggregator;
+import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
@@ -12,11 +13,13 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.RecoveryPins;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -206,9 +209,15 @@ public final class ManagerController {
         context.state = state;
     }
 
-    /** Reports a state index that every manager's log has reached. */
-    public void setReplicatedStateIndex(long stateIndex) {
-        context.replicatedStateIndex = stateIndex;
+    public void setRecoveryPins(RecoveryPins pins) {
+        context.recoveryPins = pins;
+    }
+
+    /** On the leader, logs {@code managersByMember} if it differs from the state's. */
+    public void proposeAbsentManagers(Map<Integer, AbsentManager> managersByMember) {
+        if (context.isLeader() && !managersByMember.equals(context.state.getAbsentManagers())) {
+            context.proposals.add(new LogRecord.SetAbsentManagers(managersByMember));
+        }
     }
 
     /** Returns whether {@code logRecord} is a resent batch whose commands have all been applied. */

@@ -51,8 +51,7 @@ final class ManifestBuilder {
         writes = new WriteStatus(
                 state.listOpenWriteIds(), state.listAbortedWriteIds(request.stateIndex()), state.listLostWrites());
         pins = request.needsPins() || !writes.abortedWriteIds().isEmpty()
-                ? new FilePins(
-                        state.listLiveGrants(workerIndex), state.listSnapshotIndexes(), context.replicatedStateIndex)
+                ? new FilePins(state.listLiveGrants(workerIndex), state.listSnapshotIndexes(), context.recoveryPins)
                 : null;
     }
 

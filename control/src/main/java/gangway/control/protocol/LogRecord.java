@@ -3,6 +3,7 @@ package gangway.control.protocol;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.WorkerIdentity;
 import java.util.List;
+import java.util.Map;
 
 /** One element of a {@link LogEntry}. Applying a record twice has the effect of applying it once. */
 public sealed interface LogRecord
@@ -11,7 +12,8 @@ public sealed interface LogRecord
                 LogRecord.ExpireLease,
                 LogRecord.RegisterWorker,
                 LogRecord.ChangeCatalog,
-                LogRecord.ReportLostHistory {
+                LogRecord.ReportLostHistory,
+                LogRecord.SetAbsentManagers {
 
     record RegisterCoordinator(CoordinatorIdentity identity) implements LogRecord {}
 
@@ -25,4 +27,7 @@ public sealed interface LogRecord
 
     /** A worker has seen a state, or stores a write, that the leader does not find in its log. */
     record ReportLostHistory(String workerName, HistoryPosition position, long maxWriteId) implements LogRecord {}
+
+    /** Tells later leaders where these managers' logs end. The keys are indexes in the manager group. */
+    record SetAbsentManagers(Map<Integer, AbsentManager> managersByMember) implements LogRecord {}
 }

@@ -69,7 +69,6 @@ public record StorageManifest(
      *
      * @param liveGrants each reads some tables as of its own index
      * @param snapshotIndexes each belongs to a transaction that may read any table as of this index
-     * @param replicatedStateIndex forced recovery may return to any state from this index on
      */
-    public record FilePins(LiveGrants liveGrants, List<Long> snapshotIndexes, long replicatedStateIndex) {}
+    public record FilePins(LiveGrants liveGrants, List<Long> snapshotIndexes, RecoveryPins recovery) {}
 }

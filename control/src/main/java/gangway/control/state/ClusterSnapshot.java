@@ -2,8 +2,10 @@ package gangway.control.state;
 
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
+import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.LostWrites;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,8 @@ public record ClusterSnapshot(
         List<LostWrites> lostWrites,
         List<SnapshotPins.Pin> pins,
         AdmissionPass.Snapshot admissionPass,
-        LogHistory.@Nullable Snapshot history) {
+        LogHistory.@Nullable Snapshot history,
+        Map<Integer, AbsentManager> absentManagers) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final long INDEXES_PER_MILLISECOND = 1_000;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
@@ -49,7 +52,8 @@ public record ClusterSnapshot(
                 Stream.concat(lostWrites.stream(), Stream.of(lost)).toList(),
                 pins,
                 admissionPass,
-                null);
+                null,
+                Map.of());
     }
 
     /** The lost history may include another recovery. No counter grows as fast as the clock, which is therefore above its ids too. */

@@ -12,6 +12,7 @@ import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.catalog.WriteValidator;
+import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.Admission;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
@@ -58,7 +59,8 @@ public final class ClusterStateMachine {
             List.of(),
             List.of(),
             AdmissionPass.Snapshot.EMPTY,
-            null);
+            null,
+            Map.of());
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
@@ -76,6 +78,7 @@ public final class ClusterStateMachine {
     private final List<LostWrites> lostWrites;
     private long clusterId;
     private Catalog catalog;
+    private Map<Integer, AbsentManager> absentManagers;
 
     public ClusterStateMachine() {
         this(INITIAL_SNAPSHOT);
@@ -87,6 +90,7 @@ public final class ClusterStateMachine {
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
         lostWrites = snapshot.lostWrites();
+        absentManagers = snapshot.absentManagers();
         history = new LogHistory(context, snapshot.history());
         pins = new SnapshotPins(snapshot.pins());
         deferredReplies = new ArrayList<>(snapshot.deferredReplies());
@@ -204,6 +208,10 @@ public final class ClusterStateMachine {
         return tickets.abortedWrites.listWriteIdsAfter(stateIndex);
     }
 
+    public Map<Integer, AbsentManager> getAbsentManagers() {
+        return absentManagers;
+    }
+
     public List<Long> listSnapshotIndexes() {
         return Lists.transform(pins.listPins(), SnapshotPins.Pin::stateIndex);
     }
@@ -234,7 +242,8 @@ public final class ClusterStateMachine {
                 lostWrites,
                 pins.listPins(),
                 admissionPass.createSnapshot(),
-                history.createSnapshot());
+                history.createSnapshot(),
+                absentManagers);
     }
 
     /**
@@ -264,6 +273,7 @@ public final class ClusterStateMachine {
                 }
             }
             case LogRecord.ReportLostHistory report -> history.checkReport(report);
+            case LogRecord.SetAbsentManagers change -> absentManagers = change.managersByMember();
             case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
             case LogRecord.ChangeCatalog(List<CatalogChange> changes) ->
                 publishCatalog(catalog.applyChanges(changes), changes);

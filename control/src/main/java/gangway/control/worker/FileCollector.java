@@ -109,7 +109,9 @@ final class FileCollector {
         abortedFiles.keySet().removeIf(file -> precedesRecovery(file, manifest));
         FilePins pins = manifest.pins();
         if (pins != null) {
-            Set<FileId> files = Maps.filterValues(abortedFiles, index -> index <= pins.replicatedStateIndex())
+            Set<FileId> files = Maps.filterEntries(
+                            abortedFiles,
+                            entry -> !pins.recovery().isPinned(entry.getKey().writeId(), entry.getValue()))
                     .keySet();
             files.forEach(store::deleteFile);
             files.clear();
@@ -179,7 +181,7 @@ final class FileCollector {
         sinceIndexes.forEach((file, sinceIndex) -> {
             Long nextPinnedIndex = pinnedIndexes.higher(file.writeId());
             boolean isPinned = nextPinnedIndex != null && nextPinnedIndex <= sinceIndex;
-            if (!isPinned && sinceIndex <= pins.replicatedStateIndex()) {
+            if (!isPinned && !pins.recovery().isPinned(file.writeId(), sinceIndex)) {
                 files.add(file);
             }
         });

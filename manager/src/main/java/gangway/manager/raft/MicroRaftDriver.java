@@ -114,14 +114,12 @@ final class MicroRaftDriver {
     }
 
     ReplicationProgress getReplicationProgress() {
-        long replicatedIndex = isLeadershipReported ? Math.min(appliedIndex, log.getDurableIndex()) : 0;
-        for (int member = 0; member < acknowledgedPositions.length; member++) {
-            LogPosition position = acknowledgedPositions[member];
-            if (member != self) {
-                replicatedIndex = Math.min(replicatedIndex, position.term() == getTerm() ? position.index() : 0);
-            }
+        List<Long> indexes = new ArrayList<>();
+        for (LogPosition position : acknowledgedPositions) {
+            indexes.add(position.term() == getTerm() ? position.index() : 0);
         }
-        return new ReplicationProgress(appliedIndex, replicatedIndex);
+        indexes.set(self, isLeadershipReported ? Math.min(appliedIndex, log.getDurableIndex()) : 0);
+        return new ReplicationProgress(appliedIndex, indexes);
     }
 
     boolean hasUnappliedEntries() {

@@ -12,6 +12,7 @@ import gangway.manager.raft.PeerMessage.SnapshotTransfer;
 import gangway.manager.raft.PeerMessage.Vote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,9 @@ public final class RaftReplica {
     }
 
     public ReplicationProgress getReplicationProgress() {
-        return driver == null ? new ReplicationProgress(0, 0) : driver.getReplicationProgress();
+        return driver == null
+                ? new ReplicationProgress(0, Collections.nCopies(config.memberCount(), 0L))
+                : driver.getReplicationProgress();
     }
 
     public boolean hasUnappliedEntries() {

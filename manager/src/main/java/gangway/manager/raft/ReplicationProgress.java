@@ -1,8 +1,10 @@
 package gangway.manager.raft;
 
+import java.util.List;
+
 /**
- * Two log indexes of a member.
+ * A member's view of the group's logs.
  *
- * @param replicatedIndex the index that all members have acknowledged; 0 unless this member leads
+ * @param acknowledgedIndexes for each member, an index that its disk has; 0 unless this member leads
  */
-public record ReplicationProgress(long appliedIndex, long replicatedIndex) {}
+public record ReplicationProgress(long appliedIndex, List<Long> acknowledgedIndexes) {}
