@@ -2,6 +2,7 @@ package gangway.control.query;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Worker;
 import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.Outcome;
 import gangway.control.state.TicketRegistry;
@@ -10,6 +11,7 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how one statement continues after a cancellation, the loss of its ticket or the end of an attempt. Not thread-safe. */
@@ -45,6 +47,7 @@ public final class RetryPolicy {
 
     private final BooleanSupplier isInputReplayable;
     private final boolean isDetached;
+    private final TransientLosses transientLosses;
     private boolean mayReplaceTicket;
     private boolean isAttemptRunning;
     private boolean isResultPublished;
@@ -58,8 +61,14 @@ public final class RetryPolicy {
     private int uncountedAttemptCount;
     private int longLossCount;
 
-    /** {@code isInputReplayable} tells whether the rows that the client has sent, if any, can be read again. */
-    public RetryPolicy(QueryRequest request, BooleanSupplier isInputReplayable) {
+    /**
+     * Starts with no attempt.
+     *
+     * @param isInputReplayable tells whether the rows that the client has sent, if any, can be read again
+     * @param workers returns the latest state of the worker with an index
+     */
+    public RetryPolicy(QueryRequest request, BooleanSupplier isInputReplayable, IntFunction<Worker> workers) {
+        transientLosses = new TransientLosses(workers);
         this.isInputReplayable = isInputReplayable;
         isDetached = request.isDetached();
         // Only a client that can't look its ticket up is unaffected by a replacement.
@@ -75,8 +84,9 @@ public final class RetryPolicy {
         isAttemptAbandoned = false;
     }
 
-    public void onAttemptStarted() {
+    public void onAttemptStarted(Grant grant) {
         isAttemptRunning = true;
+        transientLosses.onAttemptStarted(grant);
     }
 
     /** Returns whether the host may stop a healthy attempt in favor of another. If so, its rows are never published. */
@@ -100,6 +110,7 @@ public final class RetryPolicy {
     /** An attempt that has finished a split does not count against the limit. */
     public void onSplitFinished() {
         uncountedAttemptCount = attempt;
+        transientLosses.clear();
     }
 
     /** Returns whether the client may read the running attempt's rows. If so, there will be no other attempt. */
@@ -134,6 +145,7 @@ public final class RetryPolicy {
         }
         mayReplaceTicket = false;
         uncountedAttemptCount = 0;
+        transientLosses.clear();
         if (!isAttemptRunning) {
             return new SubmitTicket();
         }
@@ -155,6 +167,9 @@ public final class RetryPolicy {
         if (isDetached && failure != null && WriteValidator.isConflict(failure.error())) {
             // Like a conflict at its commit, since no session repeats the statement.
             uncountedAttemptCount++;
+        }
+        if (failure instanceof FailureCause.NodeLoss) {
+            transientLosses.onAttemptLost();
         }
         return switch (failure) {
             case null -> new Succeed();
@@ -179,7 +194,7 @@ public final class RetryPolicy {
     }
 
     private boolean hasAttemptLeft() {
-        return attempt - uncountedAttemptCount < TicketRegistry.MAX_ATTEMPT_COUNT
+        return attempt - uncountedAttemptCount - transientLosses.countLosses() < TicketRegistry.MAX_ATTEMPT_COUNT
                 && attempt < TicketRegistry.MAX_GRANT_COUNT;
     }
 

@@ -4,20 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.Outcome;
 import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.ResourceVector;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RetryPolicyTest {
     private static final FailureCause LOSS = new FailureCause.NodeLoss("a worker was lost", List.of());
+    private static final WorkerIdentity IDENTITY = new WorkerIdentity("worker", 1, "address", "host", 1, 1);
     private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
 
+    private final Set<Integer> deadWorkers = new HashSet<>();
+    private final long[] registrationIndexes = new long[40];
+    private int grantCount;
+    private long grantIntervalMillis = 1_000;
     private final RetryPolicy policy = new RetryPolicy(
-            QueryRequest.createSessionless("team", "user", "", null, "SELECT 1", /* isDetached= */ false), () -> true);
+            QueryRequest.createSessionless("team", "user", "", null, "SELECT 1", /* isDetached= */ false),
+            () -> true,
+            this::getWorker);
 
     @Test
     void repeatsAnAttemptOnlyUntilTheClientHasRows() {
@@ -30,7 +42,7 @@ final class RetryPolicyTest {
 
     @Test
     void cancellationOverridesASuccessThatCrossedIt() {
-        policy.onAttemptStarted();
+        startAttempt();
 
         assertThat(policy.onCancelled(CANCELLED)).isInstanceOf(RetryPolicy.StopAttempt.class);
         assertThat(policy.onAttemptEnded(null)).isEqualTo(new RetryPolicy.Fail(CANCELLED));
@@ -38,7 +50,7 @@ final class RetryPolicyTest {
 
     @Test
     void replacesALostTicketOnceAndWithholdsTheRowsOfItsAttempt() {
-        policy.onAttemptStarted();
+        startAttempt();
 
         assertThat(policy.onTicketEnded(LOSS.error())).isInstanceOf(RetryPolicy.StopAttempt.class);
         assertThat(policy.tryPublishResult()).isFalse();
@@ -49,7 +61,9 @@ final class RetryPolicyTest {
     @Test
     void countsNeitherConflictsNorEarlierGrantsOfADetachedStatement() {
         RetryPolicy adopted = new RetryPolicy(
-                QueryRequest.createSessionless("team", "user", "", null, "UPDATE", /* isDetached= */ true), () -> true);
+                QueryRequest.createSessionless("team", "user", "", null, "UPDATE", /* isDetached= */ true),
+                () -> true,
+                this::getWorker);
         FailureCause conflict = new FailureCause.WriteConflict(
                 new SqlError(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent update"));
         int firstLossAttempt = 30;
@@ -72,5 +86,75 @@ final class RetryPolicyTest {
             assertThat(policy.returnUnusedGrant(null, LOSS.error()) instanceof Outcome.Retry)
                     .isEqualTo(attempt < TicketRegistry.MAX_GRANT_COUNT);
         }
+    }
+
+    @Test
+    void countsLossesThatAllWorkersSurviveOnlyAgainstTheGrantLimit() {
+        assertThat(countAttemptsUntilFailure(() -> {})).isEqualTo(TicketRegistry.MAX_GRANT_COUNT);
+    }
+
+    @Test
+    void outlastsFalseDeathsAfterTheLossOfAMachine() {
+        assertThat(countAttemptsUntilFailure(() -> {
+                    deadWorkers.clear();
+                    deadWorkers.addAll(List.of(0, 1, 2, 3, 4 + grantCount % 30));
+                }))
+                .isEqualTo(TicketRegistry.MAX_GRANT_COUNT);
+    }
+
+    @Test
+    void endsAStatementThatKillsAWorkerInEachAttempt() {
+        assertThat(countAttemptsUntilFailure(() -> deadWorkers.add(grantCount)))
+                .isEqualTo(TicketRegistry.MAX_ATTEMPT_COUNT);
+    }
+
+    @Test
+    void endsAStatementThatKillsTheSameWorkerAfterEachRestart() {
+        assertThat(countAttemptsUntilFailure(() -> registrationIndexes[0] = 2L * grantCount + 1))
+                .isEqualTo(TicketRegistry.MAX_ATTEMPT_COUNT);
+    }
+
+    @Test
+    void countsTheLossesOfALastingFault() {
+        grantIntervalMillis = TransientLosses.MAX_DURATION_MILLIS / 4;
+
+        assertThat(countAttemptsUntilFailure(() -> {})).isEqualTo(5 + TicketRegistry.MAX_ATTEMPT_COUNT);
+    }
+
+    private int countAttemptsUntilFailure(Runnable fault) {
+        do {
+            startAttempt();
+            fault.run();
+            assertThat(policy.onAttemptEnded(LOSS)).isEqualTo(new RetryPolicy.Requeue(LOSS));
+        } while (policy.createRetry(null, LOSS.error()) instanceof Outcome.Retry);
+        return grantCount;
+    }
+
+    /** Starts an attempt on all live workers. Grant indexes are even. */
+    private void startAttempt() {
+        grantCount++;
+        ResourceVector vector = ResourceVector.of(IntStream.range(0, registrationIndexes.length)
+                .map(workerIndex -> deadWorkers.contains(workerIndex) ? 0 : 1)
+                .toArray());
+        Grant grant = new Grant(
+                2L * grantCount,
+                1,
+                grantCount,
+                1,
+                "team",
+                1,
+                1,
+                vector,
+                new long[0],
+                false,
+                grantCount * grantIntervalMillis,
+                0);
+        policy.onGranted(grant);
+        policy.onAttemptStarted(grant);
+    }
+
+    private Worker getWorker(int index) {
+        return new Worker(
+                index, IDENTITY, registrationIndexes[index], !deadWorkers.contains(index), Worker.Membership.ACTIVE);
     }
 }

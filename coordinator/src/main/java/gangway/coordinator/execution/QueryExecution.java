@@ -122,7 +122,7 @@ final class QueryExecution implements Attempt.Listener {
         splits = specification.startsWithSplits()
                 ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS, SplitSequence.ASSUMED_LOST_MILLIS)
                 : null;
-        retries = new RetryPolicy(specification.request(), this::isInputReplayable);
+        retries = new RetryPolicy(specification.request(), this::isInputReplayable, workerIndex -> controlPlane.getCatalog().getWorker(workerIndex));
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
     }
@@ -367,7 +367,7 @@ final class QueryExecution implements Attempt.Listener {
                     this);
             startNextRun(next);
             attempt = next;
-            retries.onAttemptStarted();
+            retries.onAttemptStarted(grant);
             if (!specification.isCompaction()) {
                 StorageLimitMonitor.watchAttempt(next, services);
             }

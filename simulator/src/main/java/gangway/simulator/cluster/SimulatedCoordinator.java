@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.Command;
@@ -65,7 +66,10 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     void submitQuery(QueryRequest request) {
         submitTicket(new SimulatedQuery(
-                getController().allocateId(), request, simulation.storageChecker.getConfirmedRowCount()));
+                getController().allocateId(),
+                request,
+                simulation.storageChecker.getConfirmedRowCount(),
+                this::getWorker));
     }
 
     /** Cancels a random query of this coordinator, as a client's disconnect does. */
@@ -170,7 +174,9 @@ final class SimulatedCoordinator extends SimulatedNode {
             }
             case CoordinatorEffect.TicketAdopted adopted -> {
                 simulation.incrementCounter(Counter.ADOPTIONS);
-                queriesById.put(adopted.queryId(), new SimulatedQuery(adopted.queryId(), adopted.request(), 0));
+                queriesById.put(
+                        adopted.queryId(),
+                        new SimulatedQuery(adopted.queryId(), adopted.request(), 0, this::getWorker));
             }
             case CoordinatorEffect.PlanRequired(long queryId) -> planQuery(queryId);
             case CoordinatorEffect.TicketGranted granted -> startAttempt(granted);
@@ -214,6 +220,10 @@ final class SimulatedCoordinator extends SimulatedNode {
         }
     }
 
+    private Worker getWorker(int workerIndex) {
+        return getController().getCatalog().getWorker(workerIndex);
+    }
+
     private void submitTicket(SimulatedQuery query) {
         QueryModel.Plan plan = query.model.createPlan(getController().getCatalog(), query.request.team());
         if (plan == null) {
@@ -247,7 +257,7 @@ final class SimulatedCoordinator extends SimulatedNode {
         }
         query.attempt = new SimulatedAttempt(granted, query.model, plan, this::sendMessage, readClockMillis());
         queriesByGrantIndex.put(grant.grantIndex(), query);
-        query.retries.onAttemptStarted();
+        query.retries.onAttemptStarted(grant);
         startNextSplit(query, query.attempt);
     }
 

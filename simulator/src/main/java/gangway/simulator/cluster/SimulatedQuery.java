@@ -2,11 +2,13 @@ package gangway.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.control.catalog.Worker;
 import gangway.control.query.RetryPolicy;
 import gangway.control.query.SplitProgress;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.Split;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A model query, with the production code that decides about its attempts and splits. */
@@ -28,12 +30,12 @@ final class SimulatedQuery {
     @Nullable
     SplitProgress<SplitOutput> splits;
 
-    SimulatedQuery(long queryId, QueryRequest request, long minRowCount) {
+    SimulatedQuery(long queryId, QueryRequest request, long minRowCount, IntFunction<Worker> workers) {
         this.queryId = queryId;
         this.request = request;
         this.minRowCount = minRowCount;
         model = QueryModel.parseSql(request.sql());
-        retries = new RetryPolicy(request, () -> true);
+        retries = new RetryPolicy(request, () -> true, workers);
     }
 
     void onAttemptLost(long lostMillis) {
