@@ -20,6 +20,7 @@ public final class RetryPolicy {
     private static final long MIN_SPLIT_WORK_MILLIS = 2_000;
 
     private static final int MAX_UNSPLIT_LOSS_COUNT = 2;
+    private static final int MAX_TICKET_COUNT = 8;
 
     /** What the host does next. */
     public sealed interface Action {}
@@ -48,7 +49,7 @@ public final class RetryPolicy {
     private final BooleanSupplier isInputReplayable;
     private final boolean isDetached;
     private final TransientLosses transientLosses;
-    private boolean mayReplaceTicket;
+    private int remainingTicketCount;
     private boolean isAttemptRunning;
     private boolean isResultPublished;
     private boolean isAttemptAbandoned;
@@ -72,7 +73,7 @@ public final class RetryPolicy {
         this.isInputReplayable = isInputReplayable;
         isDetached = request.isDetached();
         // Only a client that can't look its ticket up is unaffected by a replacement.
-        mayReplaceTicket = !request.isDetached() && request.requestId() == null;
+        remainingTicketCount = request.isDetached() || request.requestId() != null ? 0 : MAX_TICKET_COUNT - 1;
     }
 
     public void onGranted(Grant grant) {
@@ -135,15 +136,16 @@ public final class RetryPolicy {
         return isAttemptRunning ? new StopAttempt(new FailureCause.StatementError(error)) : new EndTicket(error);
     }
 
-    /** A statement that lost its ticket to a lease expiry gets one new ticket, if its client can't tell. */
+    /** A statement that lost its ticket to a lease expiry gets a new ticket, if its client can't tell. */
     public TicketAction onTicketEnded(SqlError error) {
         if (error.state() != SqlState.SERIALIZATION_FAILURE
                 || !hasAttemptLeft()
-                || !mayReplaceTicket
+                || remainingTicketCount == 0
                 || !isRepeatable()) {
             return onCancelled(error);
         }
-        mayReplaceTicket = false;
+        remainingTicketCount--;
+        attempt = 0;
         uncountedAttemptCount = 0;
         transientLosses.clear();
         if (!isAttemptRunning) {

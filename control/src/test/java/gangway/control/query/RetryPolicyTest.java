@@ -49,12 +49,15 @@ final class RetryPolicyTest {
     }
 
     @Test
-    void replacesALostTicketOnceAndWithholdsTheRowsOfItsAttempt() {
+    void replacesALostTicketSevenTimesAndWithholdsTheRowsOfItsAttempt() {
         startAttempt();
 
         assertThat(policy.onTicketEnded(LOSS.error())).isInstanceOf(RetryPolicy.StopAttempt.class);
         assertThat(policy.tryPublishResult()).isFalse();
         assertThat(policy.onAttemptEnded(null)).isEqualTo(new RetryPolicy.SubmitTicket());
+        for (int ticketCount = 2; ticketCount < 8; ticketCount++) {
+            assertThat(policy.onTicketEnded(LOSS.error())).isEqualTo(new RetryPolicy.SubmitTicket());
+        }
         assertThat(policy.onTicketEnded(LOSS.error())).isEqualTo(new RetryPolicy.EndTicket(LOSS.error()));
     }
 
