@@ -19,6 +19,7 @@ import gangway.plan.OperatorStatistics;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Memory that grows with the plan or the width of the rows is counted, and bounded where it can be. */
 final class MemoryAccountingTest {
@@ -133,6 +136,30 @@ final class MemoryAccountingTest {
         assertThat(host.memory.peakBytes).isGreaterThan(8L << 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {32 << 20, Long.MAX_VALUE})
+    void reservesLongGroupKeysBeforeAllocatingThem(long softLimit) {
+        int rowCount = 700;
+        Expression text = FunctionRegistry.resolveFunction(
+                "lpad",
+                List.of(new Expression.Cast(ID, DataType.TEXT, true), new Constant(200_000L, DataType.INTEGER)));
+        PlanNode distinct = new PlanNode.Aggregate(
+                new PlanNode.Project(addIds(rowCount), List.of(text)),
+                PlanNode.Aggregate.Step.SINGLE,
+                List.of(0),
+                List.of());
+        Expression length = FunctionRegistry.resolveFunction("length", List.of(new ColumnReference(0, DataType.TEXT)));
+        List<Long> unreservedSizes = new ArrayList<>();
+        long initialBytes = measureLiveBytes();
+        host.memory.softLimit = softLimit;
+        host.memory.requestListener =
+                () -> unreservedSizes.add(measureLiveBytes() - initialBytes - host.memory.usedBytes);
+
+        assertThat(host.runPlan(new PlanNode.Project(distinct, List.of(length))))
+                .hasSize(rowCount);
+        assertThat(Collections.max(unreservedSizes)).isLessThan(16L << 20);
+    }
+
     @Test
     void reportsRowsAndTimeOfEachOperator() {
         PlanNode filter =
@@ -148,6 +175,11 @@ final class MemoryAccountingTest {
         return host.addTable(
                 List.of(DataType.BIGINT),
                 LongStream.range(0, rowCount).mapToObj(List::<Object>of).toList());
+    }
+
+    private static long measureLiveBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     private static Constant createConstant(long value) {

@@ -67,6 +67,7 @@ class TestHost implements TaskContext {
         long hardLimit = Long.MAX_VALUE;
         long usedBytes;
         long peakBytes;
+        Runnable requestListener = () -> {};
 
         TestQuota(SqlState errorState) {
             this.errorState = errorState;
@@ -78,6 +79,7 @@ class TestHost implements TaskContext {
         }
 
         private boolean tryReserveWithin(long byteCount, long limit) {
+            requestListener.run();
             boolean fits = usedBytes + byteCount <= limit;
             usedBytes += fits ? byteCount : 0;
             peakBytes = Math.max(peakBytes, usedBytes);

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class MemoizedResults {
     static final int NULL_ENTRY = 0;
 
+    private static final long MAX_BYTES = 8 << 20;
+
     private final VectorBuilder values;
 
     /** Null unless the results are strings. */
@@ -38,6 +40,10 @@ final class MemoizedResults {
 
     long getRetainedBytes() {
         return values.getRetainedBytes();
+    }
+
+    boolean isOversized() {
+        return getRetainedBytes() > MAX_BYTES;
     }
 
     /** Returns the entry of a row's value. */
@@ -61,8 +67,8 @@ final class MemoizedResults {
                 dictionary = new Dictionary((TextVector) values.build(), values.getRowCount());
             }
             // Consumers cache by a dictionary's identity, so a large one that still grows would cost more than it
-            // saves.
-            if (!isNew || values.getRowCount() <= rowCount) {
+            // saves. A copy of oversized results would be too large to go unreserved.
+            if (!isNew || values.getRowCount() <= rowCount || isOversized()) {
                 return new DictionaryVector(entries, requireNonNull(dictionary), null);
             }
         }

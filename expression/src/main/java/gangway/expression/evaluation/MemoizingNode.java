@@ -42,7 +42,6 @@ final class MemoizingNode implements Node {
     private static final int MIN_ROWS_PER_KEY = 8;
 
     private static final long UNRESERVED_BYTES = 32 << 10;
-    private static final long MAX_RESULT_BYTES = 8 << 20;
 
     private final Node key;
 
@@ -229,13 +228,17 @@ final class MemoizingNode implements Node {
             int entry = memo.results.addResult(results, position);
             memo.hasNullForValue |= entry == MemoizedResults.NULL_ENTRY && !keys.isNull(rows[position]);
             putEntry(index, keys, rows[position], entry);
+            reserveMemory();
         }
+        memo.isAbandoned = memo.results.isOversized();
+    }
+
+    private void reserveMemory() {
         long retainedBytes = memo.results.getRetainedBytes() + missingKeys.getRetainedBytes();
         if (retainedBytes > reservedBytes) {
             context.reserveMemory(retainedBytes - reservedBytes);
             reservedBytes = retainedBytes;
         }
-        memo.isAbandoned = retainedBytes > MAX_RESULT_BYTES;
     }
 
     private void putEntry(MemoIndex index, Vector keys, int rowIndex, int entry) {
