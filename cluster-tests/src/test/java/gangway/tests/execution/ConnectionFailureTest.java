@@ -74,6 +74,22 @@ class ConnectionFailureTest {
     }
 
     @Test
+    void outlastsMoreLostConnectionsThanItHasAttempts() throws Exception {
+        Future<List<String>> query =
+                cluster.startQuery(0, "congested", "SELECT id, pg_sleep(3) FROM shipments WHERE id = 1");
+        String sql = "SELECT 1 FROM gangway.tickets WHERE team = 'congested' AND attempt > 20";
+        while (!query.isDone() && cluster.nodes().queryRows(sql).isEmpty()) {
+            for (FaultyProxy proxy : PROXIES) {
+                proxy.closeConnections();
+            }
+            Thread.sleep(200);
+        }
+
+        assertThat(query.get()).containsExactly("1|");
+        assertThat(cluster.nodes().queryRows(sql)).isNotEmpty();
+    }
+
+    @Test
     void returnsFullAnswerWhileTrafficOfOneWorkerIsDiscarded() throws Exception {
         String sql = SHUFFLE_SQL + " WHERE CASE WHEN a.id <= 40 THEN pg_sleep(0.2)::text ELSE '' END = ''";
         Future<List<String>> query = cluster.startQuery(0, "cut_off", sql);

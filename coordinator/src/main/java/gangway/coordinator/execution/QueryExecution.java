@@ -122,7 +122,10 @@ final class QueryExecution implements Attempt.Listener {
         splits = specification.startsWithSplits()
                 ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS, SplitSequence.ASSUMED_LOST_MILLIS)
                 : null;
-        retries = new RetryPolicy(specification.request(), this::isInputReplayable, workerIndex -> controlPlane.getCatalog().getWorker(workerIndex));
+        retries = new RetryPolicy(
+                specification.request(),
+                this::isInputReplayable,
+                workerIndex -> controlPlane.getCatalog().getWorker(workerIndex));
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
     }
