@@ -1,4 +1,4 @@
-# KC7: Messages in transport queues count against no team (open)
+# KC7: Messages in transport queues counted against no team
 
 ## Found by
 
@@ -6,22 +6,26 @@ The tests on 400 workers for 0.4.0, by reading.
 
 ## Symptom
 
-None was seen in a run. On a congested network, the shuffles of one team can hold heap and socket buffers outside its share.
+None was seen in a run. On a congested network, the shuffles of one team could hold heap outside its share.
 
 ## Cause
 
-`OutboundStream` releases the memory of a message when it queues it. Producers wait above 1 MiB for each connection, but
-the first message of each stream does not, so the queues grow with the number of streams.
+`OutboundStream` released the memory of a message when it queued it. Producers wait above 1 MiB for each connection, but the
+first message of each stream did not, so the queues grew with the number of streams.
 
 ## Fix
 
-None was attempted. The transport would have to report when it has written each message.
+A message behind a backlog keeps its reservation until the backlog has drained, even after its query has ended. A first message
+that gets no memory waits like any other.
+
+The first 1 MiB of each connection's queue, with the messages that fill it, and the kernel's socket buffers still count against
+no team. They grow with the number of peers, not of streams.
 
 ## Test
 
-`StreamTest.countsMessageThatWaitsBehindBacklog` is expected to fail. It shows the gap in the accounting, not an exhausted
-heap.
+`StreamTest.countsMessageThatWaitsBehindBacklog` failed without the fix. `suspendsFirstMessageBehindBacklogWithoutMemory` covers
+the wait. Neither exhausts a heap.
 
 ## Cost
 
-None.
+Each message takes two more locks. That was not measured.

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The producer's end of a stream, shared by the drivers of a task. Thread-safe.
  *
  * <p>Pages are collected into messages, so a short stream is a single message that includes its end marker. They
- * count against a memory quota meanwhile, and are sent at once if that is exhausted.
+ * count against a memory quota meanwhile, and while they wait behind a backlog of the link. If the quota is exhausted,
+ * they are sent as soon as the link has no backlog.
  */
 public final class OutboundStream {
     private final StreamId id;
@@ -86,15 +87,18 @@ public final class OutboundStream {
             return false;
         }
         // The first message does not wait, so that short queries do not queue behind all waiting shuffles.
-        if (sentPageCount > 0 && link.watchBacklog(id.consumerIndex(), waiter)) {
+        if (sentPageCount > 0 && link.watchBacklog(id.consumerIndex(), waiter::resume)) {
             return false;
         }
+        boolean isReserved = memory.tryReserve(page.length);
+        if (!isReserved && link.watchBacklog(id.consumerIndex(), waiter::resume)) {
+            return false;
+        }
+        reservedBytes += isReserved ? page.length : 0;
         pendingPages.add(page);
         pendingBytes += page.length;
         pendingRowCount += rowCount;
-        if (pendingBytes < messageBytes && memory.tryReserve(page.length)) {
-            reservedBytes += page.length;
-        } else {
+        if (pendingBytes >= messageBytes || !isReserved) {
             sendPendingPages(null);
         }
         return true;
@@ -106,6 +110,10 @@ public final class OutboundStream {
         sentRowCount += pendingRowCount;
         sentBytes += pendingBytes;
         creditBytes -= pendingBytes;
+        long queuedBytes = reservedBytes;
+        if (queuedBytes > 0 && link.watchBacklog(id.consumerIndex(), () -> memory.release(queuedBytes))) {
+            reservedBytes = 0;
+        }
         clearPendingPages();
         link.sendMessage(id.consumerIndex(), data);
     }

@@ -5,8 +5,8 @@ public interface StreamLink {
     /** Sends {@code message} to a worker, or to {@link StreamId#COORDINATOR}. */
     void sendMessage(int nodeIndex, StreamMessage message);
 
-    /** Returns whether the route to the node has a backlog. If so, {@code waiter} is resumed when that has drained. */
-    default boolean watchBacklog(int nodeIndex, Waiter waiter) {
+    /** Returns whether the route to the node has a backlog. If so, {@code listener} runs when that has drained. */
+    default boolean watchBacklog(int nodeIndex, Runnable listener) {
         return false;
     }
 }

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StreamTest {
     private static final StreamId ID = new StreamId(7, 0, 0, 1, 2);
@@ -26,6 +25,7 @@ class StreamTest {
     private final List<StreamMessage> replies = new ArrayList<>();
     private final SharedResource nodeMemory = new SpoolSpace(1000, 0, Path.of("")).memory();
     private final SharedResource.Account memory = nodeMemory.openAccount(new ResourceOwner("finance", _ -> {}));
+    private final List<Runnable> drainListeners = new ArrayList<>();
     private boolean hasBacklog;
     private final OutboundStream producer = new OutboundStream(ID, WINDOW_BYTES, memory, new StreamLink() {
         @Override
@@ -34,7 +34,10 @@ class StreamTest {
         }
 
         @Override
-        public boolean watchBacklog(int nodeIndex, Waiter waiter) {
+        public boolean watchBacklog(int nodeIndex, Runnable listener) {
+            if (hasBacklog) {
+                drainListeners.add(listener);
+            }
             return hasBacklog;
         }
     });
@@ -70,15 +73,30 @@ class StreamTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "KC7: messages that wait in a transport queue count against no team",
-            withExceptions = AssertionError.class)
     void countsMessageThatWaitsBehindBacklog() {
         hasBacklog = true;
         addPages(1, WINDOW_BYTES);
 
         long queuedBytes = producer.getSentBytes();
-        assertThat(nodeMemory.getReservedBytes()).isGreaterThanOrEqualTo(queuedBytes);
+        assertThat(nodeMemory.getReservedBytes()).isPositive().isEqualTo(queuedBytes);
+        producer.close();
+        assertThat(nodeMemory.getReservedBytes()).isEqualTo(queuedBytes);
+
+        drainListeners.forEach(Runnable::run);
+        assertThat(nodeMemory.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void suspendsFirstMessageBehindBacklogWithoutMemory() {
+        assertThat(memory.tryReserve(980)).isTrue();
+        hasBacklog = true;
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+
+        hasBacklog = false;
+        drainListeners.forEach(Runnable::run);
+        addPages(1, 100);
+        assertThat(waiter.resumeCount).isEqualTo(1);
+        assertThat(sentData).hasSize(1);
     }
 
     @Test

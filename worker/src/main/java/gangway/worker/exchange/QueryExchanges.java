@@ -2,6 +2,7 @@ package gangway.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.node.quota.SharedResource;
 import gangway.node.spool.SpoolSpace;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.stream.InboundStream;
@@ -26,12 +27,14 @@ public final class QueryExchanges implements AutoCloseable {
     private final Map<Integer, ExchangeInput> inputsById = new HashMap<>();
     private final Map<Integer, ExchangeOutput> outputsById = new HashMap<>();
 
+    /** {@code outputMemory} must stay open, because queued messages outlive the query. The streams release all of it. */
     public QueryExchanges(
             long grantIndex,
             int splitIndex,
             int workerIndex,
             List<TaskAssignment> tasks,
             SpoolSpace.Accounts space,
+            SharedResource.Account outputMemory,
             StreamLink link) {
         this.workerIndex = workerIndex;
         for (TaskAssignment task : tasks) {
@@ -47,7 +50,7 @@ public final class QueryExchanges implements AutoCloseable {
             List<OutboundStream> streams = new ArrayList<>(output.peerIndexes().length);
             for (int consumerIndex : output.peerIndexes()) {
                 StreamId id = new StreamId(grantIndex, splitIndex, output.exchangeId(), workerIndex, consumerIndex);
-                streams.add(new OutboundStream(id, output.windowBytes(), space.memory(), link));
+                streams.add(new OutboundStream(id, output.windowBytes(), outputMemory, link));
             }
             outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams));
         }

@@ -30,7 +30,6 @@ import gangway.rpc.stream.StreamId;
 import gangway.rpc.stream.StreamLink;
 import gangway.rpc.stream.StreamMessage;
 import gangway.rpc.stream.StreamMessage.StreamData;
-import gangway.rpc.stream.Waiter;
 import gangway.storage.SegmentId;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
@@ -115,7 +114,13 @@ final class WorkerQuery implements QueryContext, StreamLink {
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
         space = services.spoolSpace().openAccounts(owner);
         exchanges = new QueryExchanges(
-                grant.grantIndex(), start.splitIndex(), grant.workerIndex(), start.tasks(), space, this);
+                grant.grantIndex(),
+                start.splitIndex(),
+                grant.workerIndex(),
+                start.tasks(),
+                space,
+                services.spoolSpace().memory().openAccount(owner),
+                this);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -407,9 +412,9 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     @Override
-    public boolean watchBacklog(int nodeIndex, Waiter waiter) {
+    public boolean watchBacklog(int nodeIndex, Runnable listener) {
         return nodeIndex != grant.workerIndex()
-                && endpoint.watchBacklog(start.peerAddresses().getOrDefault(nodeIndex, coordinator), waiter::resume);
+                && endpoint.watchBacklog(start.peerAddresses().getOrDefault(nodeIndex, coordinator), listener);
     }
 
     @Override
