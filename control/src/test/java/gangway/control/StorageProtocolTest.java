@@ -467,6 +467,23 @@ final class StorageProtocolTest {
     }
 
     @Test
+    void completesADrainOnlyWhenTheLogOfEveryManagerHasItsMoves() {
+        createTables(1);
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
+        writeTable(1, /* isCompaction= */ true);
+        startWorker(3);
+        coordinator.commitChange(new CatalogChange.DrainWorker("worker-0"));
+        fixture.advanceTime(30_000);
+        assertThat(getCatalog().getWorker(0).membership()).isEqualTo(Worker.Membership.DRAINING);
+
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
+        fixture.advanceTime(3_000);
+        assertThat(getCatalog().getWorker(0).membership()).isEqualTo(Worker.Membership.DRAINED);
+    }
+
+    @Test
     void keepsAnAbortedWriteWhileTheLogOfAManagerMayEndWithItsCommit() {
         createTables(1);
         long writeId = openWrite();

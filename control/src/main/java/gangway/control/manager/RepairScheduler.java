@@ -52,6 +52,9 @@ final class RepairScheduler {
     /** The latest move of each shard, while a write that began before it may still commit. */
     private final Map<RepairPlanner.ShardId, Move> movesByShard = new HashMap<>();
 
+    /** For each drain that is due, a state index that includes its moves. */
+    private final Map<CatalogChange, Long> drainIndexes = new HashMap<>();
+
     RepairScheduler(ManagerContext context, Executor executor) {
         this.context = context;
         this.executor = executor;
@@ -72,11 +75,24 @@ final class RepairScheduler {
                 round.inputs().term() == context.leaderTerm ? round.changes().join() : List.of();
         if (!changes.isEmpty()) {
             nextRoundAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
-            proposedChanges = changes;
-        } else if (!round.hasFrozenShards()) {
+            proposedChanges = withholdDrains(changes);
+            return proposedChanges;
+        }
+        drainIndexes.clear();
+        if (!round.hasFrozenShards()) {
             balancedInputs = round.inputs();
         }
         return changes;
+    }
+
+    /** A log that lacks a drain's moves may list files that have since been replaced, and that no move has therefore copied. */
+    private List<CatalogChange> withholdDrains(List<CatalogChange> changes) {
+        drainIndexes.keySet().retainAll(changes);
+        return changes.stream()
+                .filter(change -> !(change instanceof CatalogChange.CompleteDrain)
+                        || drainIndexes.computeIfAbsent(change, _ -> context.state.getStateIndex())
+                                <= context.recoveryPins.replicatedStateIndex())
+                .toList();
     }
 
     private void startRound(RepairPlanner.Failures failures, long timeMillis) {
