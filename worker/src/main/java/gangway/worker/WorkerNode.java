@@ -147,9 +147,7 @@ public final class WorkerNode implements AutoCloseable {
         queries.announceStop();
         warmUp.close();
         if (stopTimeout.isPositive()) {
-            long stateIndex = queries.getStateIndex();
-            PlannedStop.waitUntil(
-                    () -> queries.isIdle(STOP_NOTICE_PERIOD) && !queries.hasOpenWrite(stateIndex), stopTimeout);
+            PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD) && !queries.hasOpenWrite(), stopTimeout);
         }
         registrationMonitor.close();
         timer.close();

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.TestCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -57,7 +55,6 @@ class PlannedStopTest extends ExecutionTestBase {
         try (Connection connection = nodes.openConnection(0, "admin");
                 Statement statement = connection.createStatement()) {
             statement.execute("BEGIN; UPDATE charges SET id = 2");
-            waitForHeartbeatReplies(worker);
 
             process.destroy();
             assertThatExceptionOfType(TimeoutException.class)
@@ -114,16 +111,6 @@ class PlannedStopTest extends ExecutionTestBase {
                 () -> assertThat(nodes.sendHttp(0, "reports", "GET", "/v1/queries/" + ticketId + "/result", "")
                                 .body())
                         .contains("[[" + ExecutionCluster.ROW_COUNT + ","));
-    }
-
-    /** A worker stores each new log position that a reply brings, so the third change reflects a state after this call. */
-    private void waitForHeartbeatReplies(LocalNode worker) throws Exception {
-        Path path = Path.of(worker.dataDirectory(), "position");
-        for (int count = 0; count < 3; count++) {
-            byte[] bytes = Files.readAllBytes(path);
-            nodes.executeSql("SELECT count(*) FROM charges");
-            waitUntilAsserted(() -> assertThat(Files.readAllBytes(path)).isNotEqualTo(bytes));
-        }
     }
 
     private void stopNodes(String... names) {

@@ -43,6 +43,9 @@ public final class WorkerController {
     private long requestedFence;
     private long oldestOpenWriteId = Long.MAX_VALUE;
     private long repliedAtMillis;
+    private long stopStartMillis;
+    private long stopStateIndex;
+    private int pendingStopReplyCount;
 
     /** Creates the controller of a worker that stores nothing. */
     public WorkerController(WorkerIdentity identity, long storedClusterId, List<String> managerAddresses) {
@@ -161,12 +164,25 @@ public final class WorkerController {
         return position;
     }
 
+    /** Starts a planned stop, by asking the managers which writes are open. */
+    public List<WorkerEffect> startStop(long nowMillis) {
+        stopStartMillis = nowMillis;
+        stopStateIndex = position.stateIndex();
+        // The first reply may answer an earlier heartbeat.
+        pendingStopReplyCount = 2;
+        sendHeartbeat(nowMillis);
+        return drainEffects();
+    }
+
     /**
-     * Returns whether a write with an id up to {@code stateIndex} is open. Its commit would not count this worker after a
+     * Returns whether a write from before {@link #startStop} may be open. Its commit would not count this worker after a
      * restart. Returns false while the managers are silent, so that a worker can stop without them.
      */
-    public boolean hasOpenWrite(long stateIndex, long nowMillis) {
-        return oldestOpenWriteId <= stateIndex && nowMillis - repliedAtMillis < Timeouts.WORKER_TIMEOUT_MILLIS;
+    public boolean hasOpenWrite(long nowMillis) {
+        boolean awaitsReply =
+                pendingStopReplyCount > 0 && nowMillis - stopStartMillis < Timeouts.HEARTBEAT_INTERVAL_MILLIS;
+        return (awaitsReply || oldestOpenWriteId <= stopStateIndex)
+                && nowMillis - repliedAtMillis < Timeouts.WORKER_TIMEOUT_MILLIS;
     }
 
     public int getTombstoneCount() {
@@ -189,6 +205,12 @@ public final class WorkerController {
         }
         oldestOpenWriteId = reply.oldestOpenWriteId();
         repliedAtMillis = nowMillis;
+        if (pendingStopReplyCount > 0) {
+            stopStateIndex = position.stateIndex();
+            if (--pendingStopReplyCount > 0) {
+                sendHeartbeat(nowMillis);
+            }
+        }
         if (reply.liveGrants() != null) {
             ledger.applyLiveGrants(reply.liveGrants());
             nextSyncAtMillis = nowMillis + SYNC_INTERVAL_MILLIS;

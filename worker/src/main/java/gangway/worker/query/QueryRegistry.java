@@ -126,6 +126,7 @@ public final class QueryRegistry {
     /** Asks the coordinators, through the managers, to plan without this worker. It still runs what they send. */
     public void announceStop() {
         isStopping = true;
+        runStep(() -> controller.startStop(NodeTimer.readClockMillis()));
         sendHealthReport();
     }
 
@@ -135,12 +136,8 @@ public final class QueryRegistry {
     }
 
     /** See {@link WorkerController#hasOpenWrite}. */
-    public synchronized boolean hasOpenWrite(long stateIndex) {
-        return controller.hasOpenWrite(stateIndex, NodeTimer.readClockMillis());
-    }
-
-    public long getStateIndex() {
-        return controller.getPosition().stateIndex();
+    public synchronized boolean hasOpenWrite() {
+        return controller.hasOpenWrite(NodeTimer.readClockMillis());
     }
 
     public long getStartCount() {
