@@ -6,7 +6,7 @@ Reading the code and the manual of 0.4.0 (also KS14). No run has filled a disk i
 
 ## Symptom
 
-While a manager is down, for up to 24 hours, workers delete no replaced file. Each open `REPEATABLE READ` snapshot also keeps
+While a manager is down, workers keep each replaced file for 24 hours or more. Each open `REPEATABLE READ` snapshot also keeps
 one old copy of every table that is rewritten, whichever team owns it. Under steady updates, full disks would fail other
 teams' writes.
 
@@ -17,9 +17,14 @@ any log. A snapshot's pin names no tables, because its transaction may read any 
 
 ## Fix
 
-Open, and not attempted. Keeping only the files of the absent manager's last state would bound the cost at one copy, but the
-leader knows only a lower bound of that log's end. [The alternatives for snapshots](storage-review.md#options) fail
-transactions or slow scans.
+Open. The fix of [KS2](KS2-recovery-from-long-absent-manager.md) keeps the files of the absent log's end separately, so the
+attempt was to let all others expire after 10 minutes instead of 24 hours. That failed
+`RecoveryHorizonTest.keepsTheFilesOfAManagerThatCatchesUpAfterThreeHours`: a returning manager overwrites its last state with an
+old snapshot and then with each later entry. If it stops or the others are lost meanwhile, its log lists deleted files. Full
+disks give errors while that loses tables, so the limit stays.
+
+A complete fix needs the manager to keep its old state on disk until it has caught up, and `gangway recover` to choose between
+the two. That was not built. [The alternatives for snapshots](storage-review.md#options) fail transactions or slow scans.
 
 ## Test
 

@@ -6,24 +6,30 @@
 
 ## Symptom
 
-Concurrent `DISTINCT`s of 200 KB strings exhausted a worker heap of 1 GiB, which failed one of them with 53200. In another
-run, collections delayed another team by 1.6 s.
+Concurrent `DISTINCT`s of 200 KB strings exhausted a worker heap of 1 GiB, which failed one of them with 53200. In another run,
+collections delayed another team by 1.6 s.
 
 ## Cause
 
-Unknown. A guess from reading is that `StringTable` doubles its one array before the aggregation reserves the new size. No
-heap dump exists.
+Unknown. The guess that `StringTable` doubles its array before the aggregation reserves it is wrong: `GroupTable` reserves twice
+its size after each batch.
+
+The test of that guess found another gap. `MemoizingNode` reserved its results only after a whole batch, and then copied them
+without a reservation, which left up to 29 MiB uncounted. That needs a function of one column, which the original query lacks.
 
 ## Fix
 
-None. The same query, over 4,000 distinct strings of 200 KB, ran 10 and then 30 times at once on two workers with 512 MB
-and heaps of 1 GiB. All 40 were correct, and no worker logged an `OutOfMemoryError`. The delay of other teams was not
-measured.
+The memo now reserves after each result, and returns oversized results as a dictionary. At most 5 MiB are then uncounted.
+
+The original query, over 4,000 distinct strings of 200 KB, ran 10 and then 30 times at once on two workers with 512 MB and heaps
+of 1 GiB. All 40 were correct, and no worker logged an `OutOfMemoryError`. The delay of other teams was not measured.
 
 ## Test
 
-No test shows it. The overload "long keys" of `NoisyNeighborTest` runs the query.
+`MemoryAccountingTest.reservesLongGroupKeysBeforeAllocatingThem` compares the live heap with the reservations of one driver at
+each request, for 140 MB of keys. It failed without the memo's fix. It does not see the old array during a copy. No test shows
+the original symptom; the overload "long keys" of `NoisyNeighborTest` runs the query.
 
 ## Cost
 
-None.
+One more sum for each miss of a memo.

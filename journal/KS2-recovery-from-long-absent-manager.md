@@ -1,4 +1,4 @@
-# KS2: a forced recovery from a manager that was down for over 24 hours lacks files
+# KS2: a forced recovery from a manager that was down for over 24 hours lacked files
 
 ## Found by
 
@@ -6,21 +6,36 @@ Reading the manual of 0.4.0.
 
 ## Symptom
 
-Tables that were compacted, truncated or dropped while that manager was down give 58030, and need a backup.
+Tables that were compacted, truncated or dropped while that manager was down gave 58030, and needed a backup.
 
 ## Cause
 
-`RecoveryHorizon` stops counting a manager after 24 hours, and the workers then delete the files that only its log needs.
+`RecoveryHorizon` stopped counting a manager after 24 hours, and the workers then deleted the files that only its log needs.
 
 ## Fix
 
-Open, and not attempted. Without the limit, one absent manager would stop all reclamation until the workers' disks are full.
-Pinning only the files of that manager's last state would bound the cost at one copy of the data.
+When a manager is 10 minutes behind, the leader logs its own state index as a bound on the write ids in that manager's log.
+Files of writes up to the bound no longer expire (`RecoveryPins`). The bound is in the replicated state, because a new leader
+could only choose a later one, and each election would then pin another day of replaced files.
+
+No needed file is deleted, for these reasons:
+
+1. The rule only adds a condition to the old one, so it keeps every file that 0.4.0 kept.
+2. A write id is the state index of a grant, and a commit is proposed only after its grant was applied. The leader's state index
+   therefore bounds the write ids in every log, even in an uncommitted last entry.
+3. The absent log does not grow after the bound is taken, because a connection that is silent for a minute closes. If the manager
+   acknowledges more, the bound is taken again. Until it is logged, the leader uses its current index.
+
+One case stays open. A manager that returns after more than 24 hours catches up through states whose files have expired, so its
+log is no complete source until it has caught up. [KC16](KC16-replaced-files-fill-disks.md) says what closing that needs.
 
 ## Test
 
-`RecoveryHorizonTest.keepsTheFilesOfAManagerThatIsDownForLonger`, which is expected to fail.
+`RecoveryHorizonTest.keepsTheFilesOfAManagerThatIsDownForLonger`, `keepsTheEndOfEveryLogThroughRandomAbsencesAndRestarts` and
+`StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` failed without the new condition. They use a
+simulated clock; no real cluster ran for 24 hours. `keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp` is expected to fail.
 
 ## Cost
 
-None.
+Until the manager returns, workers keep one old copy of the data and the writes of those 10 minutes. The log has a new record,
+and snapshots and manifests have new fields.

@@ -105,7 +105,16 @@ final class RecoveryHorizonTest {
             value = "KS2: after 24 hours, a manager catches up through states whose files are deleted",
             withExceptions = AssertionError.class)
     void keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp() {
-        runGroup(2 * MAX_LAG_MILLIS, 0, 1, 2, 3);
+        assertFilesKeptDuringCatchUp(2 * MAX_LAG_MILLIS);
+    }
+
+    @Test
+    void keepsTheFilesOfAManagerThatCatchesUpAfterThreeHours() {
+        assertFilesKeptDuringCatchUp(180 * STEP_MILLIS);
+    }
+
+    private void assertFilesKeptDuringCatchUp(long absenceMillis) {
+        runGroup(absenceMillis, 0, 1, 2, 3);
         acknowledgedIndexes[4] += 100;
         runGroup(STEP_MILLIS, 0, 1, 2, 3);
 
