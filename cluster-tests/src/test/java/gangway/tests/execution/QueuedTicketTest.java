@@ -8,10 +8,16 @@ import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -167,6 +173,59 @@ final class QueuedTicketTest {
             resumeTeam("loader", "succeeded|2");
         } finally {
             cluster.executeSql("CANCEL TICKETS WHERE team = 'sleeper'");
+        }
+    }
+
+    @Test
+    void readsCatalogTablesAndStoredTablesInTheVersionOfTheGrant() throws Exception {
+        createPausedTeam("auditor");
+        cluster.executeSql(
+                "CREATE TABLE registry (name text)",
+                "CREATE TABLE findings (is_present boolean)",
+                "CREATE VIEW table_names AS SELECT relname FROM pg_class",
+                "GRANT ALL ON registry, findings, table_names TO auditor");
+        String orphans = " FROM registry WHERE NOT EXISTS (SELECT 1 FROM %s WHERE relname = name)";
+        submitStatement(0, "auditor", "DELETE" + orphans.formatted("pg_class"));
+        submitStatement(0, "auditor", "CREATE TABLE orphans AS SELECT name" + orphans.formatted("table_names"));
+        submitStatement(0, "auditor", "INSERT INTO findings SELECT to_regclass('sales') IS NOT NULL");
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> rowCounts = Stream.of(
+                            orphans.formatted("table_names"), " FROM registry WHERE to_regclass('sales') IS NULL")
+                    .map(source -> executor.submit(() -> executeUpdate("auditor", "DELETE" + source)))
+                    .toList();
+            waitUntilAsserted(
+                    () -> assertThat(countUnfinishedTickets("auditor")).isEqualTo(5));
+            cluster.executeSql("CREATE TABLE sales (id integer); INSERT INTO registry VALUES ('sales')");
+
+            resumeTeam("auditor", "succeeded|5");
+            assertThat(rowCounts).map(Future::get).containsOnly(0);
+        }
+        assertThat(cluster.queryRows("SELECT name, is_present FROM registry, findings"))
+                .containsExactly("sales|t");
+        assertThat(cluster.queryRows("SELECT name FROM orphans")).isEmpty();
+    }
+
+    @Test
+    void updateOfATableThatWasReplacedInTheQueueCommitsBesideInserts() throws Exception {
+        createPausedTeam("updater");
+        String creationSql = "CREATE TABLE rates AS SELECT 1 AS id, '' AS note; GRANT ALL ON rates TO updater";
+        cluster.executeSql(creationSql);
+        submitStatement(0, "updater", "UPDATE rates SET note = 'new' || pg_sleep(1)::text WHERE id = 1");
+        cluster.executeSql("DROP TABLE rates; " + creationSql, "ALTER TEAM updater RESUME");
+
+        while (countUnfinishedTickets("updater") > 0) {
+            cluster.executeSql("INSERT INTO rates VALUES (2, '')");
+        }
+
+        assertThat(cluster.queryRows("SELECT state, attempt < 8 FROM gangway.tickets WHERE team = 'updater'"))
+                .containsExactly("succeeded|t");
+        assertThat(cluster.queryRows("SELECT note FROM rates WHERE id = 1")).containsExactly("new");
+    }
+
+    private int executeUpdate(String team, String sql) throws SQLException {
+        try (Connection connection = cluster.openConnection(0, team);
+                Statement statement = connection.createStatement()) {
+            return statement.executeUpdate(sql);
         }
     }
 

@@ -66,4 +66,7 @@ public sealed interface Command {
 
     /** Lets a queued ticket that waits for the space priority run without it. */
     record WaiveSpacePriority(long ticketId) implements Command {}
+
+    /** Replaces {@link QueryRequest#deletedTableId}, after the table's name has passed to another table. */
+    record SetDeletedTable(long ticketId, long tableId) implements Command {}
 }

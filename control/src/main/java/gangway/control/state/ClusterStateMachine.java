@@ -291,6 +291,8 @@ public final class ClusterStateMachine {
             case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
             case Command.ReleaseGrant release -> tickets.releaseGrant(release);
             case Command.WaiveSpacePriority(long ticketId) -> tickets.waiveSpacePriority(ticketId);
+            case Command.SetDeletedTable(long ticketId, long tableId) ->
+                tickets.setDeletedTable(coordinatorId, ticketId, tableId);
             case Command.AddCpuTime(long ticketId, long cpuMillis) -> tickets.addCpuTime(ticketId, cpuMillis);
             case Command.EndTicket(long ticketId, SqlError error) -> tickets.endTicket(ticketId, error);
             case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);

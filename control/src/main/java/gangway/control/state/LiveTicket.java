@@ -39,7 +39,7 @@ public final class LiveTicket {
             long grantedAtMillis,
             int lostAttemptCount) {}
 
-    final QueryRequest request;
+    QueryRequest request;
     final AdmissionRequest admission;
     final long submittedAtMillis;
 

@@ -160,6 +160,13 @@ public final class TicketRegistry {
         }
     }
 
+    void setDeletedTable(int coordinatorId, long ticketId, long tableId) {
+        LiveTicket ticket = ticketsById.get(ticketId);
+        if (ticket != null && ticket.ownerId == coordinatorId) {
+            ticket.request = ticket.request.withDeletedTableId(tableId);
+        }
+    }
+
     void waiveSpacePriority(long ticketId) {
         LiveTicket ticket = ticketsById.get(ticketId);
         if (ticket != null && ticket.admission.isQueued()) {

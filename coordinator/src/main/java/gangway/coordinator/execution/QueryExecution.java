@@ -96,6 +96,9 @@ final class QueryExecution implements Attempt.Listener {
     /** The latest ticket, or 0. Other threads read it. */
     private volatile long currentTicketId;
 
+    /** The table whose history of writes the managers keep for this ticket. */
+    private long deletedTableId;
+
     private long attemptStartNanos;
     private Duration runTime = Duration.ZERO;
     private long planDelayMillis;
@@ -114,6 +117,7 @@ final class QueryExecution implements Attempt.Listener {
         this.events = events;
         this.onEnded = onEnded;
         controlPlane = services.controlPlane();
+        deletedTableId = specification.request().deletedTableId();
         plans = createPlanSelector(specification, services);
         analysisMemory = new AnalysisReservation(
                 services.analysisMemory(),
@@ -164,7 +168,7 @@ final class QueryExecution implements Attempt.Listener {
                 if (!canAnalyze || analysisCount == MAX_ANALYSIS_COUNT) {
                     throw exception;
                 }
-                analyzeAgain(controlPlane.getCatalog());
+                analyzeAgain(controlPlane.getCatalog(), null);
             }
         }
     }
@@ -181,10 +185,12 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
-    private void analyzeAgain(Catalog committedCatalog) {
+    /** A detached statement is analyzed in {@code detachedCatalog}, or else in the latest version. */
+    private void analyzeAgain(Catalog committedCatalog, @Nullable Catalog detachedCatalog) {
         specification = specification.reanalysis() != null
                 ? specification.reanalysis().apply(specification.applyTransaction(committedCatalog))
-                : services.detachedAnalyzer().analyzeRequest(specification.request(), null);
+                : services.detachedAnalyzer()
+                        .analyzeRequest(specification.discardAnalysis().request(), detachedCatalog);
         plans = createPlanSelector(specification, services);
     }
 
@@ -230,8 +236,8 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     void requestTicket(Demand demand) {
-        QueryRequest request =
-                specification.request().withDeletedTableId(plans == null ? 0 : plans.getDeletedTableId());
+        deletedTableId = plans == null ? 0 : plans.getDeletedTableId();
+        QueryRequest request = specification.request().withDeletedTableId(deletedTableId);
         limitQueuedMemory();
         controlPlane.enqueueStep(controller -> controller.submitQuery(queryId, request, demand));
     }
@@ -333,9 +339,10 @@ final class QueryExecution implements Attempt.Listener {
 
     private void startAttempt(Grant grant, Catalog committedCatalog, boolean isPlanDiscarded) {
         try {
-            if (!isAnalysisCurrent(committedCatalog)) {
-                analyzeAgain(committedCatalog);
-                // A detached statement is analyzed in the latest version, but reads the data of its grant's.
+            boolean isOutdated = !isAnalysisCurrent(committedCatalog);
+            if (isOutdated) {
+                // A detached statement without a plan may be a schema change, which needs the latest version.
+                analyzeAgain(committedCatalog, plans == null ? null : committedCatalog);
                 if (plans != null && specification.request().isDetached() && !isAnalysisCurrent(committedCatalog)) {
                     releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(planDemand(), PLAN_INVALID));
                     return;
@@ -346,10 +353,16 @@ final class QueryExecution implements Attempt.Listener {
                 return;
             }
             Catalog catalog = specification.applyTransaction(committedCatalog);
-            DistributedPlan plan = isPlanDiscarded
+            DistributedPlan plan = isPlanDiscarded || isOutdated
                     ? requireNonNull(plans).restorePlan(catalog, grant.vector())
                     : requireNonNull(plans).selectPlan(catalog, grant.vector());
-            if (plan == null) {
+            boolean isTableReplaced = plans.getDeletedTableId() != deletedTableId;
+            if (isTableReplaced) {
+                // Commits since this grant may have discarded history of the new table, so the write needs another.
+                deletedTableId = plans.getDeletedTableId();
+                controlPlane.sendCommand(new Command.SetDeletedTable(grant.ticketId(), deletedTableId));
+            }
+            if (plan == null || isTableReplaced) {
                 releaseGrant(
                         grant,
                         List.of(),

@@ -7,6 +7,7 @@ import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
 import gangway.coordinator.local.LocalExecution;
+import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.Settings;
@@ -36,6 +37,17 @@ public record QueryInvocation(
             relations.add(target.table());
         }
         return view.listBaseTables(relations);
+    }
+
+    /** Returns whether the binding holds in {@code newView}. It includes the rows of catalog tables and the values of catalog functions. */
+    public boolean isCurrent(CatalogView newView) {
+        return query.isCurrent(newView)
+                && (view.getCatalog().version() == newView.getCatalog().version() || !readsCatalog());
+    }
+
+    private boolean readsCatalog() {
+        return query.prepared().callsCatalogFunction()
+                || view.expandViews(query.prepared().getReadRelations()).anyMatch(PostgresCatalog::describesCatalog);
     }
 
     /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */

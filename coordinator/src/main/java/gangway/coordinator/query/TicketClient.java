@@ -111,7 +111,7 @@ final class TicketClient {
                 invocation.createDistributedWork(settings),
                 catalog -> {
                     CatalogView view = session.createCatalogView(catalog, settings);
-                    if (!invocation.query().isCurrent(view)) {
+                    if (!invocation.isCurrent(view)) {
                         return false;
                     }
                     invocation.query().checkPrivileges(view);

@@ -140,8 +140,7 @@ public final class SessionManager {
                     prepared.getColumns(),
                     invocation.createDetachedWork(settings),
                     prepared.estimateAnalysisBytes(),
-                    catalog -> checkQuery(
-                            invocation.query(),
+                    catalog -> checkQuery(invocation,
                             statement.syntax() != null,
                             session.createCatalogView(catalog, settings)));
         } finally {
@@ -150,10 +149,11 @@ public final class SessionManager {
         }
     }
 
-    private static boolean checkQuery(AnalyzedQuery query, boolean createsTable, CatalogView view) {
-        if (!query.isCurrent(view)) {
+    private static boolean checkQuery(QueryInvocation invocation, boolean createsTable, CatalogView view) {
+        if (!invocation.isCurrent(view)) {
             return false;
         }
+AnalyzedQuery query = invocation.query();
         query.checkPrivileges(view);
         if (createsTable) {
             String schema = requireNonNull(query.prepared().findWriteTarget())

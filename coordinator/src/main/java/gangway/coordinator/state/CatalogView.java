@@ -138,12 +138,16 @@ public final class CatalogView implements RelationResolver {
 
     /** Returns the stored tables among {@code relations}, and those that the views among them read. */
     public List<TableDefinition> listBaseTables(List<Relation> relations) {
+        return expandViews(relations).filter(TableDefinition.class).toList();
+    }
+
+    /** Returns {@code relations}, and all that the views among them read. */
+    public FluentIterable<Relation> expandViews(List<Relation> relations) {
         Traverser<QualifiedName> dependencies = Traverser.forGraph(
                 name -> findRelation(name) instanceof ViewDefinition view ? view.dependencies() : List.of());
         return FluentIterable.from(dependencies.breadthFirst(Lists.transform(relations, Relation::name)))
                 .transform(this::findRelation)
-                .filter(TableDefinition.class)
-                .toList();
+                .filter(Relation.class);
     }
 
     public TableDefinition requireTable(gangway.sql.syntax.ObjectName name) {
