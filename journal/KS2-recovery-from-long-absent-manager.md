@@ -26,14 +26,17 @@ No needed file is deleted, for these reasons:
 3. The absent log does not grow after the bound is taken, because a connection that is silent for a minute closes. If the manager
    acknowledges more, the bound is taken again. Until it is logged, the leader uses its current index.
 
-One case stays open. A manager that returns after more than 24 hours catches up through states whose files have expired, so its
-log is no complete source until it has caught up. [KC16](KC16-replaced-files-fill-disks.md) says what closing that needs.
+Two cases stay open. A manager that returns after more than 24 hours catches up through states whose files have expired, so its
+log is no complete source until it has caught up. [KC16](KC16-replaced-files-fill-disks.md) says what closing that needs. And
+the old bound remains if a manager returns and stops again, and the leader is lost before it has logged that return, which takes
+one commit. That log lacks files 24 hours later.
 
 ## Test
 
 `RecoveryHorizonTest.keepsTheFilesOfAManagerThatIsDownForLonger`, `keepsTheEndOfEveryLogThroughRandomAbsencesAndRestarts` and
 `StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` failed without the new condition. They use a
-simulated clock; no real cluster ran for 24 hours. `keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp` is expected to fail.
+simulated clock; no real cluster ran for 24 hours. `keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp` and
+`keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged` are expected to fail.
 
 ## Cost
 

@@ -109,6 +109,20 @@ final class RecoveryHorizonTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "KS2: a new leader does not know of a return that its predecessor has not logged",
+            withExceptions = AssertionError.class)
+    void keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged() {
+        runGroup(2 * ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
+        runGroup(STEP_MILLIS, 0, 1, 2, 3, 4);
+        long lastIndex = acknowledgedIndexes[4];
+        restartLeader();
+        runGroup(2 * MAX_LAG_MILLIS, 0, 1, 2, 3);
+
+        assertThat(pinnedLogIndexes).contains(lastIndex);
+    }
+
+    @Test
     void keepsTheFilesOfAManagerThatCatchesUpAfterThreeHours() {
         assertFilesKeptDuringCatchUp(180 * STEP_MILLIS);
     }

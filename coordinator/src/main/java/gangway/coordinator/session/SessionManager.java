@@ -140,9 +140,8 @@ public final class SessionManager {
                     prepared.getColumns(),
                     invocation.createDetachedWork(settings),
                     prepared.estimateAnalysisBytes(),
-                    catalog -> checkQuery(invocation,
-                            statement.syntax() != null,
-                            session.createCatalogView(catalog, settings)));
+                    catalog -> checkQuery(
+                            invocation, statement.syntax() != null, session.createCatalogView(catalog, settings)));
         } finally {
             session.endRequest();
             session.getTransaction().releaseMemory();
@@ -153,7 +152,7 @@ public final class SessionManager {
         if (!invocation.isCurrent(view)) {
             return false;
         }
-AnalyzedQuery query = invocation.query();
+        AnalyzedQuery query = invocation.query();
         query.checkPrivileges(view);
         if (createsTable) {
             String schema = requireNonNull(query.prepared().findWriteTarget())
