@@ -16,9 +16,12 @@ only the definitions of its relations.
 
 ## Fix
 
-Such a statement is bound again if the grant has another catalog version. An HTTP statement is now analyzed in the grant's
-version, with its original `now()`, and the new plan prefers the granted workers. With the latest version or other workers, it
-would return each grant of a busy cluster.
+Such a statement is bound again at each grant. An HTTP statement is now analyzed in the grant's version, with its original
+`now()`, and the new plan prefers the granted workers. With the latest version or other workers, it would return each grant of a
+busy cluster.
+
+A first version bound it again only if the catalog version differed. Uncommitted changes and preconditions also advance that
+version, so HTTP writes returned all 64 grants.
 
 ## Test
 
@@ -26,4 +29,4 @@ would return each grant of a busy cluster.
 
 ## Cost
 
-A statement with a ticket that reads the catalog is bound and planned twice if anything commits while it is queued.
+A statement with a ticket that reads the catalog is bound and planned twice.

@@ -342,8 +342,9 @@ final class QueryExecution implements Attempt.Listener {
             boolean isOutdated = !isAnalysisCurrent(committedCatalog);
             if (isOutdated) {
                 // A detached statement without a plan may be a schema change, which needs the latest version.
-                analyzeAgain(committedCatalog, plans == null ? null : committedCatalog);
-                if (plans != null && specification.request().isDetached() && !isAnalysisCurrent(committedCatalog)) {
+                boolean usesLatestVersion = plans == null;
+                analyzeAgain(committedCatalog, usesLatestVersion ? null : committedCatalog);
+                if (usesLatestVersion && plans != null && !isAnalysisCurrent(committedCatalog)) {
                     releaseGrant(grant, List.of(), 0, retries.returnUnusedGrant(planDemand(), PLAN_INVALID));
                     return;
                 }

@@ -39,10 +39,9 @@ public record QueryInvocation(
         return view.listBaseTables(relations);
     }
 
-    /** Returns whether the binding holds in {@code newView}. It includes the rows of catalog tables and the values of catalog functions. */
+    /** Returns whether the binding holds in {@code newView}. One with catalog rows or catalog functions' values never does. */
     public boolean isCurrent(CatalogView newView) {
-        return query.isCurrent(newView)
-                && (view.getCatalog().version() == newView.getCatalog().version() || !readsCatalog());
+        return query.isCurrent(newView) && !readsCatalog();
     }
 
     private boolean readsCatalog() {
