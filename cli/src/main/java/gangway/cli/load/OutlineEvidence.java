@@ -25,6 +25,9 @@ final class OutlineEvidence {
     private final BitSet otherItemBuckets = new BitSet();
     private boolean isPossible = true;
 
+    /** Whether a value such as 1.05 occurs, as it does among many amounts. */
+    private boolean hasLeadingZero;
+
     /** Records the field from {@code start} up to {@code end}. One such as 2.00, -1.5 or 1,000.5 shows that the column has amounts. */
     void observeValue(byte[] bytes, int start, int end) {
         if (!isPossible) {
@@ -50,6 +53,7 @@ final class OutlineEvidence {
             return;
         }
         isPossible = isPlain && digitCount <= MAX_ITEM_DIGITS && (number > 0 || digitCount == 1);
+        hasLeadingZero |= number < 10 && digitCount == 2;
         if (number == 1 && digitCount == 1) {
             firstItemParents.addLong(parent);
         } else if (number == 10 && digitCount == 2) {
@@ -64,6 +68,7 @@ final class OutlineEvidence {
     /** Adds what another file has in the same column. */
     void addEvidence(OutlineEvidence other) {
         isPossible &= other.isPossible;
+        hasLeadingZero |= other.hasLeadingZero;
         firstItemParents.or(other.firstItemParents);
         tenthItemParents.or(other.tenthItemParents);
         trailingZeroBuckets.or(other.trailingZeroBuckets);
@@ -73,6 +78,8 @@ final class OutlineEvidence {
     boolean isOutline() {
         return isPossible
                 && Roaring64Bitmap.intersects(firstItemParents, tenthItemParents)
-                && otherItemBuckets.cardinality() <= MAX_ITEMS_PER_TRAILING_ZERO * trailingZeroBuckets.cardinality();
+                && (!hasLeadingZero
+                        || otherItemBuckets.cardinality()
+                                <= MAX_ITEMS_PER_TRAILING_ZERO * trailingZeroBuckets.cardinality());
     }
 }

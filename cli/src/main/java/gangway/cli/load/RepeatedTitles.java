@@ -36,7 +36,10 @@ final class RepeatedTitles {
                 }
                 isSimilar |= row.countValues() == title.countValues();
             }
-            isSimilar |= !records.hasValueFrom(1) && title.countValues() == 1;
+            int valueCount = (int) title.countValues();
+            // A row that lacks only its last value is ordinary data.
+            isSimilar |=
+                    (valueCount == 1 || valueCount < title.fields().size() - 1) && !records.hasValueFrom(valueCount);
         }
         requireNoPendingTitle();
         similarLineNumber = isSimilar ? records.getLineNumber() : 0;

@@ -140,6 +140,7 @@ class SourceFileTest {
             customer~Acme, Inc~Elm, Ltd => the header could be line 1 or line 2
             "Customer~name",,City~Ann,Lee,Rome~Bob,Ray,Oslo => the header could be line 1 or line 3
             May,,~name,city,n~Ann,Rome,1~June,,~name,city,n~Bob,Oslo,5 => line 4 could be a title or data
+            Sales Jan,Acme,,~id,name,city,n~1,Ann,Rome,1~Sales Feb,Acme,,~id,name,city,n~2,Bob,Oslo,5 => line 4 could be a title or data
             Ann,,~name,city,n~Ann,,~Bob,Oslo,5 => line 3 could be a title or data
             Ann,,~name,city,n~Bob,Oslo,5~Ann,, => line 4 could be a title or data
             Betrag~12,50~7,25 => if the file has one column
@@ -234,6 +235,17 @@ class SourceFileTest {
                 .mapToObj(code -> "x," + code / 100 + "." + code % 100 + "\n")
                 .collect(Collectors.joining());
         Files.writeString(directory.resolve("a.csv"), "name,v\n" + codeRows + "x,19.11\n".repeat(5_000));
+        assertThat(ColumnMatching.mergeColumns(openFiles(directory, null))
+                        .getLast()
+                        .type())
+                .isEqualTo(DataType.TEXT);
+    }
+
+    @Test
+    void keepsCodesOfWhichOnlyOneEndsInAZero() throws IOException {
+        String rows = IntStream.range(251, 351).mapToObj("x,%s.11\n"::formatted).collect(Collectors.joining());
+        Files.writeString(directory.resolve("a.csv"), "name,v\nx,250.1\nx,250.10\n" + rows);
+
         assertThat(ColumnMatching.mergeColumns(openFiles(directory, null))
                         .getLast()
                         .type())

@@ -308,6 +308,41 @@ class RequestIdTest extends ClientTestBase {
     }
 
     @Test
+    void repeatFailsIfItsTemporaryTableWouldHideAnotherOnALaterSearchPath() throws SQLException {
+        String script = "SET search_path = pg_catalog; " + setId
+                + "; BEGIN; INSERT INTO public.report VALUES (2); SET search_path = public; CREATE TEMP TABLE report (n int); COMMIT";
+        runScript(client, script);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE report",
+                "ALTER TABLE report RENAME TO draft",
+                "INSERT INTO report VALUES (2); DISCARD TEMP"
+            })
+    void repeatFailsIfItWouldKeepATemporaryTableThatHidesAnother(String removal) throws SQLException {
+        client.execute("CREATE TEMP TABLE report (n int)");
+        otherClient.execute("CREATE TEMP TABLE report (n int)");
+        String script = setId + "; BEGIN; " + removal + "; COMMIT";
+        runScript(client, script);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+        runScript(client, script);
+    }
+
+    @Test
+    void repeatSkipsTheDropOfItsTemporaryTable() throws SQLException {
+        client.execute("CREATE TEMP TABLE batch AS SELECT 5 AS n");
+        otherClient.execute("CREATE TEMP TABLE batch AS SELECT 5 AS n");
+        String script = setId + "; BEGIN; INSERT INTO report TABLE batch; DROP TABLE batch; COMMIT";
+
+        assertThat(runScript(client, script)).isEqualTo(runScript(otherClient, script));
+    }
+
+    @Test
     void repeatSkipsPermanentViewThatMentionsTheNameOfItsTemporaryTable() throws SQLException {
         String script =
                 setId + "; BEGIN; CREATE TEMP TABLE total (n int); CREATE VIEW summary AS SELECT 1 AS total; COMMIT";

@@ -143,6 +143,24 @@ class CoordinatorFailureTest extends ExecutionTestBase {
     }
 
     @Test
+    void unknownOutcomeOfTheFirstTemporaryTableEndsTheSession() throws Exception {
+        try (Connection connection = openSession("admin", "BEGIN; CREATE TEMP TABLE shipments (id int)");
+                Statement statement = connection.createStatement()) {
+            statement.setQueryTimeout(1);
+            nodes.killNode("manager-0");
+            SQLException failure;
+            try {
+                failure = catchThrowableOfType(SQLException.class, () -> statement.execute("COMMIT"));
+            } finally {
+                nodes.startNode("manager-0");
+            }
+
+            assertThat(failure.getSQLState()).isEqualTo("08007");
+            assertThat(connection.isValid(0)).isFalse();
+        }
+    }
+
+    @Test
     void tableIsCompactedAfterTheCoordinatorOfItsWritesRestarts() throws Exception {
         String compactionSql =
                 "SELECT DISTINCT state FROM gangway.tickets WHERE team = 'gangway_compaction' ORDER BY 1";

@@ -255,7 +255,8 @@ public final class RequestRegistry {
                                 request.keys(),
                                 request.statements(),
                                 request.parameterOidsByStatement(),
-                                request.temporaryNames()),
+                                request.temporaryNames(),
+                                request.removedTemporaryNames()),
                         commit.clusterTimeMillis(),
                         commit.ticket() == null ? null : commit.ticket().toPrivileged()));
             }
@@ -327,7 +328,7 @@ public final class RequestRegistry {
                 + request.parameterOidsByStatement().values().stream()
                         .mapToLong(oids -> OBJECT_BYTES + (long) Integer.BYTES * oids.length)
                         .sum()
-                + request.temporaryNames().stream()
+                + Stream.concat(request.temporaryNames().stream(), request.removedTemporaryNames().stream())
                         .mapToLong(name -> OBJECT_BYTES + name.length())
                         .sum()
                 + (ticket == null ? 0 : 4 * OBJECT_BYTES + ticket.sql().length());

@@ -9,15 +9,17 @@ import java.util.Map;
  * @param parameterOidsByStatement the parameter types of each write, by the hash of its text. A repeat can't infer them if
  *     the write's table is gone.
  * @param temporaryNames the names that the transaction gave to temporary relations, which a repeat does not create
+ * @param removedTemporaryNames the names of the earlier temporary relations that it dropped or renamed
  */
 public record RequestRecord(
         String team,
         List<RequestKey> keys,
         List<StatementRun> statements,
         Map<Long, int[]> parameterOidsByStatement,
-        List<String> temporaryNames) {
+        List<String> temporaryNames,
+        List<String> removedTemporaryNames) {
     public RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
-        this(team, keys, statements, Map.of(), List.of());
+        this(team, keys, statements, Map.of(), List.of(), List.of());
     }
 
     /**

@@ -15,8 +15,7 @@ import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.security.Identity;
-import gangway.plan.catalog.Relation;
-import gangway.sql.syntax.ObjectName;
+import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -53,7 +52,7 @@ public final class RequestIds {
     private String pendingId;
 
     private @Nullable RequestRecord original;
-    private boolean hasCheckedTemporaryNames;
+    private @Nullable String checkedSearchPath;
     private boolean hasSkippedAnalyze;
 
     RequestIds(SessionState session, String startupId) {
@@ -161,27 +160,35 @@ public final class RequestIds {
     }
 
     /**
-     * Throws if a temporary relation that a repeat does not create would have hidden a permanent one, which the client's
-     * later statements would then read or change in its place.
+     * Throws if a temporary relation that a repeat does not create or remove has the name of a permanent one, because the
+     * client's later statements would then read or change the wrong one.
      */
     public void checkSkippedTemporaryNames() {
-        List<String> names = requireNonNull(original).temporaryNames();
-        if (hasCheckedTemporaryNames || names.isEmpty()) {
+        RequestRecord recorded = requireNonNull(original);
+        String searchPath = session.getSettings().getValue(Setting.SEARCH_PATH);
+        if (searchPath.equals(checkedSearchPath)
+                || (recorded.temporaryNames().isEmpty()
+                        && recorded.removedTemporaryNames().isEmpty())) {
             return;
         }
         session.synchronizeCatalog();
-        for (String name : names) {
-            Relation relation = session.getCatalogView().searchRelation(new ObjectName(List.of(name), 0));
-            if (relation != null
-                    && !CatalogView.isTemporarySchema(relation.name().schema())) {
-                throw new SqlException(createAlreadyCommittedError()
-                        .getError()
-                        .withDetail(
-                                "A repeat does not create the temporary relation \"%s\", so that name would mean %s."
-                                        .formatted(name, relation.name())));
+        CatalogView view = session.getCatalogView();
+        for (String name : Iterables.concat(recorded.temporaryNames(), recorded.removedTemporaryNames())) {
+            boolean exists = view.findRelation(new QualifiedName(view.getTemporarySchema(), name)) != null;
+            if (!(exists ? recorded.removedTemporaryNames() : recorded.temporaryNames()).contains(name)) {
+                continue;
+            }
+            for (String schema : view.getSearchPath()) {
+                QualifiedName permanentName = new QualifiedName(schema, name);
+                if (!CatalogView.isTemporarySchema(schema) && view.findRelation(permanentName) != null) {
+                    throw new SqlException(createAlreadyCommittedError()
+                            .getError()
+                            .withDetail("A repeat does not %s the temporary relation \"%s\", which hides %s."
+                                    .formatted(exists ? "remove" : "create", name, permanentName)));
+                }
             }
         }
-        hasCheckedTemporaryNames = true;
+        checkedSearchPath = searchPath;
     }
 
     public void recordParameterTypes(String sql, List<DataType> types) {
@@ -255,7 +262,8 @@ public final class RequestIds {
                         listKeys(),
                         log.listRuns(),
                         new TreeMap<>(parameterOidsByStatement),
-                        session.getTransaction().listTemporaryNames());
+                        session.getTransaction().listTemporaryNames(),
+                        session.getTransaction().listRemovedNames(session.getTemporarySchema()));
     }
 
     public void clearStatements() {
@@ -269,7 +277,7 @@ public final class RequestIds {
         transactionIds.clear();
         checkedIds.clear();
         original = null;
-        hasCheckedTemporaryNames = false;
+        checkedSearchPath = null;
         hasSkippedAnalyze = false;
         retainedReads.clear();
     }

@@ -129,7 +129,16 @@ public final class SessionState {
     public void commitChanges() {
         checkTemporarySchema();
         boolean hasSchema = transaction.hasSchemaAfterChanges(temporarySchema, hasCommittedTemporarySchema);
-        transaction.commit(requestIds.createRecord());
+        try {
+            transaction.commit(requestIds.createRecord());
+        } catch (SqlException exception) {
+            if (hasSchema != hasCommittedTemporarySchema
+                    && exception.getError().state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+                // The session could no longer tell whether it has lost its temporary schema.
+                terminate(exception.getError());
+            }
+            throw exception;
+        }
         hasCommittedTemporarySchema = hasSchema;
     }
 

@@ -213,6 +213,20 @@ public final class Transaction {
                 .toList();
     }
 
+    /** Returns the names of the committed relations of {@code schema} that the changes drop or rename. */
+    List<String> listRemovedNames(String schema) {
+        Catalog committed = controlPlane.getCatalog();
+        if (!committed.hasSchema(schema)
+                || changes.stream().noneMatch(CatalogChange.DefinitionChange.class::isInstance)) {
+            return List.of();
+        }
+        Catalog changed = overlay != null ? overlay : getCatalog();
+        return committed.getRelationIdsInSchema(schema).keySet().stream()
+                .filter(name -> changed.findRelation(name) == null)
+                .map(QualifiedName::name)
+                .toList();
+    }
+
     /** Returns the changes, after their preconditions. */
     private List<CatalogChange> getChanges() {
         return changes.isEmpty()
