@@ -25,7 +25,7 @@ final class LogFile {
     private final Set<LogFormat.Header> liveRecords = new LinkedHashSet<>();
 
     private final List<LogFormat.Header> unrecordedDeletions = new ArrayList<>();
-    private final Queue<LogFormat.Header> unerasedRecords = new ArrayDeque<>();
+    private final Queue<LogFormat.ByteRange> unerasedRecords = new ArrayDeque<>();
     private int byteCount;
     private int liveByteCount;
     private volatile @Nullable MappedFile mapping;
@@ -86,16 +86,20 @@ final class LogFile {
     }
 
     void scheduleErasure(LogFormat.Header header) {
-        unerasedRecords.add(header);
+        scheduleErasure(new LogFormat.ByteRange(header.getSegmentOffset(), header.length()));
     }
 
-    /** Overwrites the segments of deleted records with zeros. A record that fails is tried again only at the next start. */
+    void scheduleErasure(LogFormat.ByteRange range) {
+        unerasedRecords.add(range);
+    }
+
+    /** Overwrites the scheduled ranges with zeros. A range that fails is tried again only at the next start. */
     void eraseDeletedRecords() throws IOException {
         if (!unerasedRecords.isEmpty()) {
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-                for (LogFormat.Header header; (header = unerasedRecords.poll()) != null; ) {
-                    for (ByteBuffer zeros = ByteBuffer.allocate(header.length()); zeros.hasRemaining(); ) {
-                        channel.write(zeros, (long) header.getSegmentOffset() + zeros.position());
+                for (LogFormat.ByteRange range; (range = unerasedRecords.poll()) != null; ) {
+                    for (ByteBuffer zeros = ByteBuffer.allocate(range.length()); zeros.hasRemaining(); ) {
+                        channel.write(zeros, (long) range.offset() + zeros.position());
                     }
                 }
             } finally {

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,8 @@ public final class LogFormat {
         }
     }
 
+    record ByteRange(int offset, int length) {}
+
     private LogFormat() {}
 
     /** Returns the intact segments of the log in {@code directory}. It changes nothing, so a worker may be running. */
@@ -58,7 +62,7 @@ public final class LogFormat {
         Map<SegmentId, byte[]> segments = new HashMap<>();
         for (Path file : listLogFiles(directory)) {
             byte[] bytes = Files.readAllBytes(file);
-            for (Header header : findLiveRecords(file, bytes, _ -> {})) {
+            for (Header header : findLiveRecords(file, bytes, _ -> {}, _ -> {})) {
                 segments.put(
                         header.id(),
                         Arrays.copyOfRange(
@@ -88,19 +92,27 @@ public final class LogFormat {
         return new Header(id, offset, segment.length, checksum);
     }
 
-    /** Returns the valid records in {@code bytes}, the contents of {@code file}, that were not deleted. {@code onDeleted} receives the others. */
-    static List<Header> findLiveRecords(Path file, byte[] bytes, Consumer<Header> onDeleted) throws IOException {
+    /**
+     * Returns the valid records in {@code bytes}, the contents of {@code file}, that were not deleted. {@code onDeleted}
+     * receives the others, and {@code onDamaged} each range outside of valid records that is not all zeros.
+     */
+    static List<Header> findLiveRecords(
+            Path file, byte[] bytes, Consumer<Header> onDeleted, Consumer<ByteRange> onDamaged) throws IOException {
         Map<Long, Header> headersByKey = new LinkedHashMap<>();
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        int validEndOffset = 0;
         for (int offset = 0; offset <= bytes.length - HEADER_BYTES; ) {
             Header header = parseRecord(file, buffer, offset);
             if (header == null) {
                 offset++;
             } else {
                 headersByKey.put(header.getKey(), header);
+                findDamage(bytes, validEndOffset, offset).ifPresent(onDamaged);
                 offset += HEADER_BYTES + header.length();
+                validEndOffset = offset;
             }
         }
+        findDamage(bytes, validEndOffset, bytes.length).ifPresent(onDamaged);
         Path deletions = getDeletionsPath(file);
         ByteBuffer keys = ByteBuffer.wrap(
                 Files.exists(deletions) ? DiskFiles.readDespiteErrors(deletions).bytes() : new byte[0]);
@@ -111,6 +123,12 @@ public final class LogFormat {
             }
         }
         return List.copyOf(headersByKey.values());
+    }
+
+    private static Optional<ByteRange> findDamage(byte[] bytes, int startOffset, int endOffset) {
+        return IntStream.range(startOffset, endOffset).allMatch(offset -> bytes[offset] == 0)
+                ? Optional.empty()
+                : Optional.of(new ByteRange(startOffset, endOffset - startOffset));
     }
 
     private static @Nullable Header parseRecord(Path file, ByteBuffer buffer, int offset) {

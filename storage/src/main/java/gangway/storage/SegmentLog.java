@@ -2,7 +2,9 @@ package gangway.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
 import gangway.columnar.DiskFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -89,6 +91,9 @@ final class SegmentLog {
     /** These files are never deleted, because their read error may be transient. */
     private final Set<LogFile> unreadableFiles = new LinkedHashSet<>();
 
+    /** The damage that the start has found. */
+    private final ListMultimap<LogFile, LogFormat.ByteRange> damagedRanges = ArrayListMultimap.create();
+
     private @Nullable LogFile activeFile;
 
     /** Reads the existing files. None of them takes further appends, so a torn write is never followed by a later one. */
@@ -105,7 +110,7 @@ final class SegmentLog {
             if (contents.hadReadError()) {
                 unreadableFiles.add(file);
             }
-            LogFormat.findLiveRecords(path, bytes, file::scheduleErasure)
+            LogFormat.findLiveRecords(path, bytes, file::scheduleErasure, range -> damagedRanges.put(file, range))
                     .forEach(header -> addRecord(new Location(file, header, null)));
             file.sealFile(mappingPermits);
             changedFiles.add(file);
@@ -156,6 +161,17 @@ final class SegmentLog {
         for (LogFile file : listChangedFiles()) {
             reclaimFile(file);
         }
+    }
+
+    /** Makes {@link #reclaimSpace} erase the damaged records, except in files that had a read error. */
+    synchronized void deleteDamagedRecords() {
+        damagedRanges.forEach((file, range) -> {
+            if (files.contains(file) && !unreadableFiles.contains(file)) {
+                file.scheduleErasure(range);
+                changedFiles.add(file);
+            }
+        });
+        damagedRanges.clear();
     }
 
     synchronized void unmapFiles() {

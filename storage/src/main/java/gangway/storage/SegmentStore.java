@@ -171,6 +171,11 @@ public final class SegmentStore implements AutoCloseable {
         }
     }
 
+    /** Deletes the log records that were damaged at the start. The caller must know that it needs none of them. */
+    public void deleteDamagedRecords() {
+        log.deleteDamagedRecords();
+    }
+
     /** Frees the space that deleted segments occupy in the log. */
     public void reclaimSpace() throws IOException {
         log.reclaimSpace();

@@ -14,6 +14,7 @@ import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -63,6 +64,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private Iterator<SegmentId> scrubIterator = Collections.emptyIterator();
 
+    /** Each table up to this id has had all of its files at some time since the start. */
+    private long completeThroughTableId = Long.MIN_VALUE;
+
     /** {@code requestReconciliation} asks the managers for the files of a table. */
     public ReplicaMaintenance(
             RpcEndpoint endpoint,
@@ -94,6 +98,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 }
                 verifyFiles(manifest);
                 result = reconciler.reconcileFiles(manifest);
+                deleteDamagedRecordsOnceRepaired(manifest);
                 store.reclaimSpace();
             } catch (IOException | RuntimeException exception) {
                 LOG.error("Could not reconcile the stored files", exception);
@@ -120,6 +125,28 @@ public final class ReplicaMaintenance implements AutoCloseable {
         } catch (IOException exception) {
             LOG.warn("Could not create the segment directory again: {}", exception.toString());
         }
+    }
+
+    /** The id in a damaged log record is unreliable, so it may be the last copy of any file that this worker lacks. */
+    private void deleteDamagedRecordsOnceRepaired(StorageManifest manifest) {
+        StorageManifest.TableRange range = manifest.comparedRange();
+        if (range != null
+                && range.afterTableId() <= completeThroughTableId
+                && range.throughTableId() > completeThroughTableId
+                && manifest.tables().stream().allMatch(this::hasAllFiles)) {
+            completeThroughTableId = range.throughTableId();
+            if (range.isLast()) {
+                store.deleteDamagedRecords();
+            }
+        }
+    }
+
+    private boolean hasAllFiles(StorageManifest.TableFiles table) {
+        return table.shards().stream()
+                .allMatch(shard -> shard.missingWriteIds().length == 0
+                        && Arrays.stream(shard.storedWriteIds())
+                                .allMatch(writeId ->
+                                        store.hasSegment(new SegmentId(table.tableId(), shard.shard(), writeId))));
     }
 
     /** Verifies the suspect files, those that are about to be reported as stored, and the next few of all others. */
