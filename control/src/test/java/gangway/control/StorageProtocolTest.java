@@ -608,7 +608,7 @@ final class StorageProtocolTest {
                 false,
                 List.of(),
                 Map.of(),
-                new WriteFootprint(getCatalog().version(), Map.of(0, LARGE_ID_SET), false, null, null));
+                new WriteFootprint(getCatalog().version(), Map.of(0, LARGE_ID_SET), false, null, null, false));
     }
 
     private SqlError getLastError() {

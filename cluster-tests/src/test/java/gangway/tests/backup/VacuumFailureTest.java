@@ -25,6 +25,22 @@ class VacuumFailureTest {
         }
     }
 
+    @Test
+    void failsWhileTheRewriteCannotBeDurable() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 3)) {
+            cluster.executeSql("CREATE TABLE ports AS SELECT generate_series(1, 100) AS id");
+            cluster.killNode("worker-0");
+            vacuumTable(cluster, "ports");
+
+            cluster.killNode("worker-1");
+            assertThatThrownBy(() -> vacuumTable(cluster, "ports"))
+                    .hasMessageContainingAll("cannot rewrite table public.ports", "is durable on 1 of");
+
+            cluster.startNode("worker-1");
+            vacuumTable(cluster, "ports");
+        }
+    }
+
     private static void vacuumTable(TestCluster cluster, String name) throws SQLException {
         cluster.executeSql("SET statement_timeout = '3min'", "VACUUM FULL " + name);
     }

@@ -107,6 +107,22 @@ class CompactionTest extends ClientTestBase {
         assertBackupLacksErasedValues("backup-after-merge");
     }
 
+    @Test
+    void finishesAVacuumWhileColumnsAreDroppedRepeatedly() throws Exception {
+        client.execute(
+                "CREATE TABLE visits WITH (shards = 8) AS SELECT n AS id, md5(n::text) FROM generate_series(1, 1200000) n DISTRIBUTED BY (id)");
+        otherClient.execute("SET statement_timeout = '2min'");
+
+        CompletableFuture<String> vacuum = otherClient.startStatement("VACUUM FULL visits");
+        while (!vacuum.isDone()) {
+            client.execute("ALTER TABLE visits ADD note int", "ALTER TABLE visits DROP note", "SELECT pg_sleep(0.02)");
+        }
+
+        assertThat(vacuum.get()).isEqualTo("00000");
+        client.assertRows("SELECT count(md5), count(DISTINCT id) FROM visits", "1200000|1200000");
+        client.execute("DROP TABLE visits");
+    }
+
     private static void assertBackupLacksErasedValues(String directoryName) {
         Path directory = cluster.getDirectory().resolve(directoryName);
         GangwayCommand.runGangway(

@@ -24,18 +24,28 @@ public final class CompactionPolicy {
 
     private CompactionPolicy() {}
 
-    /** Returns whether a shard has a segment that {@code VACUUM} or a schema change has marked for a rewrite. */
-    public static boolean hasMarkedSegment(Table table, int shard) {
+    /** Returns whether a shard has a segment whose rewrite {@code marks} require, which are current or earlier marks of the table. */
+    public static boolean hasMarkedSegment(Table table, int shard, RewriteMarks marks) {
         for (Write write : table.writes().getContents().writes()) {
-            if (write.commitVersion() > table.rewriteMarks().deletionVersion()) {
-                break;
-            }
-            if (write.hasShard(shard)
-                    && table.rewriteMarks().isMarked(write.getPart(shard).segment(), write.commitVersion())) {
+            if (write.getMinMarkVersion() <= marks.deletionVersion()
+                    && write.hasShard(shard)
+                    && marks.isMarked(write, write.getPart(shard).segment())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns the marked shards, starting with those that have waited longest for their rewrite. */
+    public static List<Integer> listMarkedShards(Table table) {
+        RewriteMarks marks = table.rewriteMarks();
+        return table.writes().getContents().writes().stream()
+                .filter(write -> write.getMinMarkVersion() <= marks.deletionVersion())
+                .sorted(Comparator.comparingLong(Write::getMinMarkVersion))
+                .flatMap(write -> write.listParts().stream().filter(part -> marks.isMarked(write, part.segment())))
+                .map(Write.Part::shard)
+                .distinct()
+                .toList();
     }
 
     /** Returns all segments of a shard that is marked or has a fifth of its rows deleted, or else some small ones, or none. */
@@ -45,14 +55,16 @@ public final class CompactionPolicy {
         long deletedRowCount =
                 segments.stream().mapToLong(Segment::deletedRowCount).sum();
         boolean isWorthReclaiming = deletedRowCount * DELETED_FRACTION_DIVISOR > storedRowCount;
-        return isWorthReclaiming || hasMarkedSegment(table, shard) ? segments : selectSmallSegments(segments);
+        return isWorthReclaiming || hasMarkedSegment(table, shard, table.rewriteMarks())
+                ? segments
+                : selectSmallSegments(segments);
     }
 
     /** Selects among the segments that were committed after {@code catalogVersion}, while the others await a rewrite. */
     public static List<Segment> selectRecentSegments(Table table, int shard, long catalogVersion) {
-        long excludedVersion = Math.max(catalogVersion, table.rewriteMarks().deletionVersion());
+        long markVersion = table.rewriteMarks().deletionVersion();
         return selectSmallSegments(table.writes().listWrites(shard).stream()
-                .filter(write -> write.commitVersion() > excludedVersion)
+                .filter(write -> write.commitVersion() > catalogVersion && write.getMinMarkVersion() > markVersion)
                 .map(write -> write.getPart(shard).segment())
                 .toList());
     }

@@ -13,7 +13,7 @@ public record RewriteMarks(long segmentVersion, long deletionVersion) {
         return new RewriteMarks(includesAllSegments ? version : segmentVersion, version);
     }
 
-    boolean isMarked(Segment segment, long commitVersion) {
-        return commitVersion <= (segment.deletedRowCount() > 0 ? deletionVersion : segmentVersion);
+    boolean isMarked(Write write, Segment segment) {
+        return write.getMinMarkVersion() <= (segment.deletedRowCount() > 0 ? deletionVersion : segmentVersion);
     }
 }

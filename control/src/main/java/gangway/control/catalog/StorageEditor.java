@@ -89,8 +89,11 @@ final class StorageEditor {
             updateMissingFiles(table, write, file, placement, missingWorkers);
         }
         Map<Integer, ColumnStatistics> statistics = TableStatistics.applyWrite(table, write);
+        WriteFootprint footprint = write.footprint();
+        long selectionAge = footprint.inheritsRewriteMarks() ? draft.version - footprint.readVersion() - 1 : 0;
         draft.putTable(table.withData(
-                        table.writes().addWrite(write.writeId(), draft.version, files, write.isCompaction()),
+                        table.writes()
+                                .addWrite(write.writeId(), draft.version, files, write.isCompaction(), selectionAge),
                         statistics,
                         write.isCompaction() ? table.dataVersion() : draft.version)
                 .withHistory(table.history().addWrite(write, draft.version)));

@@ -18,8 +18,10 @@ import java.util.List;
  * @param commitVersion the catalog version that added the write
  * @param sequence increases with each write to the table
  * @param shardBitmap has a bit for each shard in which the write has a segment
+ * @param selectionAge for a compaction, the number of catalog versions between the selection of its inputs and its commit
  */
-public record Write(long writeId, long commitVersion, long sequence, long[] shardBitmap, byte[] counts) {
+public record Write(
+        long writeId, long commitVersion, long sequence, long[] shardBitmap, byte[] counts, long selectionAge) {
     private enum Field {
         ROW_COUNT,
         DELETED_ROW_COUNT,
@@ -38,7 +40,7 @@ public record Write(long writeId, long commitVersion, long sequence, long[] shar
      */
     record Part(int shard, long position, Segment segment) {}
 
-    static Write packParts(long writeId, long commitVersion, long sequence, List<Part> parts) {
+    static Write packParts(long writeId, long commitVersion, long sequence, List<Part> parts, long selectionAge) {
         BitSet shards = new BitSet();
         long[] values = new long[parts.size() * FIELD_COUNT];
         int valueCount = 0;
@@ -50,7 +52,12 @@ public record Write(long writeId, long commitVersion, long sequence, long[] shar
             values[valueCount++] = sequence - part.position();
         }
         checkArgument(shards.cardinality() == parts.size(), "write %s has two segments in one shard", writeId);
-        return new Write(writeId, commitVersion, sequence, shards.toLongArray(), packValues(values));
+        return new Write(writeId, commitVersion, sequence, shards.toLongArray(), packValues(values), selectionAge);
+    }
+
+    /** Returns the version of the earliest rewrite mark that applies to this write. A compaction has satisfied all before it. */
+    long getMinMarkVersion() {
+        return commitVersion - selectionAge;
     }
 
     boolean hasShard(int shard) {

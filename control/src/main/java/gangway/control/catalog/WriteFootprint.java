@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param mergeKeyColumnIds for a {@code MERGE}, the columns that its condition equates with source values, and whose
  *     statistics can show that keys differ; otherwise null
  * @param mergeKeys the keys that a {@code MERGE} writes, if they are known
+ * @param inheritsRewriteMarks whether a compaction commits despite a rewrite mark after {@code readVersion}, which then
+ *     applies to its output. It is false in the logs of releases up to 0.4.0, which discarded that output.
  */
 public record WriteFootprint(
         long readVersion,
         Map<Integer, byte[]> deletedIdsByShard,
         boolean hasInsertions,
         @Nullable List<Integer> mergeKeyColumnIds,
-        @Nullable KeyHashes mergeKeys) {
+        @Nullable KeyHashes mergeKeys,
+        boolean inheritsRewriteMarks) {
     /** It holds any deletion of 2 million rows, or from 30 million. Beyond it, ids are rounded to ranges. */
     static final int MAX_BYTES = 4 << 20;
 
@@ -31,7 +34,7 @@ public record WriteFootprint(
 
     /** Returns the footprint of a write that deletes no rows. */
     public static WriteFootprint createWithoutDeletions(long readVersion, boolean hasInsertions) {
-        return new WriteFootprint(readVersion, Map.of(), hasInsertions, null, null);
+        return new WriteFootprint(readVersion, Map.of(), hasInsertions, null, null, false);
     }
 
     /** Returns a footprint that suits a log entry, and that has at least the conflicts of this one. */
@@ -46,7 +49,8 @@ public record WriteFootprint(
                         .encodeBytes());
             }
         }
-        return new WriteFootprint(readVersion, limited, hasInsertions, mergeKeyColumnIds, mergeKeys);
+        return new WriteFootprint(
+                readVersion, limited, hasInsertions, mergeKeyColumnIds, mergeKeys, inheritsRewriteMarks);
     }
 
     static long countBytes(Map<Integer, byte[]> idsByShard) {

@@ -55,7 +55,7 @@ public final class WriteSet {
         }
         Builder builder = createEmpty(segmentsByShard.size()).new Builder();
         partsByWriteId.forEach((writeId, parts) ->
-                builder.addWrite(writeId, 0, (long) partsByWriteId.size() + builder.writes.size(), parts));
+                builder.addWrite(writeId, 0, (long) partsByWriteId.size() + builder.writes.size(), parts, 0));
         return builder.build();
     }
 
@@ -114,7 +114,8 @@ public final class WriteSet {
     }
 
     /** Returns this set with one more write. Each file of a compaction replaces its {@code replacedWriteIds}. */
-    WriteSet addWrite(long writeId, long commitVersion, List<ShardWrite> files, boolean isCompaction) {
+    WriteSet addWrite(
+            long writeId, long commitVersion, List<ShardWrite> files, boolean isCompaction, long selectionAge) {
         if (files.isEmpty()) {
             return this;
         }
@@ -133,7 +134,7 @@ public final class WriteSet {
                     isCompaction ? positionsByShard.getOrDefault(file.shard(), sequence) : sequence,
                     new Segment(writeId, file.rowCount(), file.deletedRowCount(), file.byteCount())));
         }
-        builder.addWrite(writeId, commitVersion, sequence, parts);
+        builder.addWrite(writeId, commitVersion, sequence, parts, selectionAge);
         WriteSet result = builder.build();
         @Nullable ShardSummary[] known = summaries;
         if (known != null) {
@@ -189,9 +190,9 @@ public final class WriteSet {
         private long rowCount = contents.rowCount();
         private long byteCount = contents.byteCount();
 
-        void addWrite(long writeId, long commitVersion, long sequence, List<Write.Part> parts) {
+        void addWrite(long writeId, long commitVersion, long sequence, List<Write.Part> parts, long selectionAge) {
             parts.forEach(part -> addToTotals(part.segment(), 1));
-            writes.add(Write.packParts(writeId, commitVersion, sequence, parts));
+            writes.add(Write.packParts(writeId, commitVersion, sequence, parts, selectionAge));
         }
 
         /** Returns the position of the first segment that {@code files} replace in each shard. */
@@ -221,8 +222,12 @@ public final class WriteSet {
                     }
                 }
                 if (!remainingParts.isEmpty()) {
-                    writes.add(
-                            Write.packParts(write.writeId(), write.commitVersion(), write.sequence(), remainingParts));
+                    writes.add(Write.packParts(
+                            write.writeId(),
+                            write.commitVersion(),
+                            write.sequence(),
+                            remainingParts,
+                            write.selectionAge()));
                 }
             }
             return positionsByShard;

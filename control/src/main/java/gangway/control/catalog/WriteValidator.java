@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a write conflicts with one that was committed meanwhile. A compaction causes no conflict. */
 public final class WriteValidator {
@@ -71,9 +72,30 @@ public final class WriteValidator {
 
     /** Returns whether a compaction's file still stands for rows of its shard. */
     static boolean canReplaceInputs(Table table, CatalogChange.AppendWrite compaction, ShardWrite file) {
-        return compaction.footprint().readVersion() >= table.rewriteMarks().deletionVersion()
+        WriteFootprint footprint = compaction.footprint();
+        return (footprint.inheritsRewriteMarks()
+                        || footprint.readVersion() >= table.rewriteMarks().deletionVersion())
                 && new HashSet<>(Longs.asList(table.writes().getWriteIds(file.shard())))
                         .containsAll(file.replacedWriteIds());
+    }
+
+    /** Returns the error for one file of {@code write} if {@code catalog} would accept none as durable, or else null. */
+    public static @Nullable SqlException findDurabilityViolation(Catalog catalog, CatalogChange.AppendWrite write) {
+        Table table = catalog.tables().get(write.tableId());
+        if (table == null) {
+            return null;
+        }
+        DurabilityRule durability = new DurabilityRule(table, write.writeId(), catalog.workers());
+        SqlException violation = null;
+        for (ShardWrite file : write.shards()) {
+            ShardPlacement placement = catalog.getPlacement(table).get(file.shard());
+            violation =
+                    durability.findViolation(file.shard(), placement, durability.findMissingWorkers(file, placement));
+            if (violation == null) {
+                return null;
+            }
+        }
+        return violation;
     }
 
     private static boolean hasDeletionConflict(WriteHistory history, WriteFootprint footprint, long commitVersion) {

@@ -160,6 +160,32 @@ final class CatalogTest {
     }
 
     @Test
+    void appliesOnlyTheMarksAfterItsSelectionToTheOutputOfACompaction() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        long inputId = insertRows(5, List.of(0));
+        applyChange(new CatalogChange.RequestRewrite(TABLE_ID, true));
+        RewriteMarks firstMarks = catalog.getTable(TABLE_ID).rewriteMarks();
+        long selectionVersion = catalog.version();
+        applyChange(new CatalogChange.RequestRewrite(TABLE_ID, true));
+
+        long outputId = rewriteSegment(inputId, selectionVersion);
+
+        Table table = catalog.getTable(TABLE_ID);
+        assertThat(CompactionPolicy.hasMarkedSegment(table, 0, firstMarks)).isFalse();
+        assertThat(CompactionPolicy.selectSegments(table, 0))
+                .extracting(Segment::writeId)
+                .containsExactly(outputId);
+
+        selectionVersion = catalog.version();
+        insertRows(1, List.of(0));
+        rewriteSegment(outputId, selectionVersion);
+
+        assertThat(CompactionPolicy.selectSegments(catalog.getTable(TABLE_ID), 0))
+                .isEmpty();
+    }
+
+    @Test
     void countsAWriteButNoCompactionAsAChangeOfATable() {
         addWorkers(1, 1);
         createTable(TABLE_ID, 1);
@@ -331,6 +357,18 @@ final class CatalogTest {
         return lastWriteId;
     }
 
+    private long rewriteSegment(long inputId, long selectionVersion) {
+        applyChange(new CatalogChange.AppendWrite(
+                TABLE_ID,
+                0,
+                ++lastWriteId,
+                true,
+                List.of(new ShardWrite(0, 5, 0, 1, List.of(0), List.of(inputId))),
+                Map.of(),
+                new WriteFootprint(selectionVersion, Map.of(), false, null, null, true)));
+        return lastWriteId;
+    }
+
     private void applyChange(CatalogChange change) {
         catalog = catalog.applyChanges(List.of(change));
     }
@@ -352,7 +390,7 @@ final class CatalogTest {
                 false,
                 List.of(new ShardWrite(0, 0, 1, 1, List.of(0), List.of())),
                 Map.of(),
-                new WriteFootprint(readVersion, Map.of(0, ids), false, null, null)));
+                new WriteFootprint(readVersion, Map.of(0, ids), false, null, null, false)));
         return lastWriteId;
     }
 }

@@ -61,7 +61,7 @@ final class InsertMergerTest {
                 false,
                 List.of(new ShardWrite(0, 1, 0, 1, List.of(0), List.of())),
                 Map.of(0, new ColumnStatistics(0, 8, key, key, sketch, FrequentValues.NONE)),
-                new WriteFootprint(catalog.version(), Map.of(), true, mergeKeyColumnIds, null));
+                new WriteFootprint(catalog.version(), Map.of(), true, mergeKeyColumnIds, null, false));
     }
 
     private static Catalog createCatalog() {

@@ -17,7 +17,7 @@ class WriteFootprintTest {
         }
         byte[] exactIds = RowIdSet.fromBitmaps(Map.of(7L, rowIndexes)).encodeBytes();
 
-        byte[] limitedIds = requireNonNull(new WriteFootprint(0, Map.of(0, exactIds), false, null, null)
+        byte[] limitedIds = requireNonNull(new WriteFootprint(0, Map.of(0, exactIds), false, null, null, false)
                 .limitSize()
                 .deletedIdsByShard()
                 .get(0));

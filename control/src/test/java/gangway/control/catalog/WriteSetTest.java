@@ -31,7 +31,7 @@ final class WriteSetTest {
                     .toList();
             writes = version == 50
                     ? WriteSet.fromSegments(expected)
-                    : writes.addWrite(writeId, version, files, isCompaction);
+                    : writes.addWrite(writeId, version, files, isCompaction, 0);
 
             long rowCount = 0;
             for (int shard = 0; shard < SHARD_COUNT; shard++) {

@@ -1,6 +1,7 @@
 package gangway.coordinator.compaction;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -8,6 +9,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
@@ -26,7 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -65,7 +67,7 @@ public final class Compactor implements AutoCloseable {
     private volatile @Nullable CompactionJob longJob;
 
     // Confined to the running pass.
-    private final Set<Long> pendingTableIds = new LinkedHashSet<>();
+    private final SequencedSet<Long> pendingTableIds = new LinkedHashSet<>();
     private long examinedVersion = -1;
 
     public Compactor(
@@ -156,6 +158,8 @@ public final class Compactor implements AutoCloseable {
             if (!job.inputsByShard().isEmpty()) {
                 running = job;
                 longJob = job;
+                // The other tables get the next long job, in case this one is marked again and again.
+                pendingTableIds.addLast(tableId);
                 executor.execute(() -> {
                     try {
                         runJob(job, table);
@@ -216,12 +220,24 @@ public final class Compactor implements AutoCloseable {
                 Authorization.INTERNAL,
                 null))) {
             WriteResult write = handle.awaitWrite(_ -> {});
+            requireDurableFile(write);
             Table compacted = Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()))
                     .tables()
                     .get(job.tableId());
             return compacted != null
                     && compacted.writes().getContents().writes().stream()
                             .anyMatch(live -> write.writeIds().contains(live.writeId()));
+        }
+    }
+
+    /** Fails the ticket, whose error {@link RewriteWait} reads, if the commit would succeed by skipping every shard. */
+    private void requireDurableFile(WriteResult write) {
+        for (CatalogChange.AppendWrite change : Iterables.filter(write.changes(), CatalogChange.AppendWrite.class)) {
+            SqlException violation = WriteValidator.findDurabilityViolation(controlPlane.getCatalog(), change);
+            if (violation != null) {
+                controlPlane.abortWrites(write.writeIds(), violation.getError());
+                throw violation;
+            }
         }
     }
 }

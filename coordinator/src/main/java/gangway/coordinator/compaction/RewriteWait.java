@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.RewriteMarks;
 import gangway.control.catalog.Table;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
@@ -32,16 +33,18 @@ public final class RewriteWait {
     private final ControlPlane controlPlane;
     private final Cancellation cancellation;
     private final long tableId;
+    private final RewriteMarks marks;
     private final Set<Long> seenTicketIds = new HashSet<>();
     private int failureCount;
 
-    public RewriteWait(ControlPlane controlPlane, Cancellation cancellation, long tableId) {
+    public RewriteWait(ControlPlane controlPlane, Cancellation cancellation, long tableId, RewriteMarks marks) {
         this.controlPlane = controlPlane;
         this.cancellation = cancellation;
         this.tableId = tableId;
+        this.marks = marks;
     }
 
-    /** Returns once the table has no marked segment, or throws the reason why its compaction makes no progress. */
+    /** Returns once {@code marks} apply to no segment of the table, or throws the reason why its compaction makes no progress. */
     public void awaitRewrite() {
         int previousShardCount = 0;
         for (long pollCount = 1; ; pollCount++) {
@@ -51,7 +54,7 @@ public final class RewriteWait {
                 return;
             }
             int[] shards = table.writes().findNonEmptyShards().stream()
-                    .filter(shard -> CompactionPolicy.hasMarkedSegment(table, shard))
+                    .filter(shard -> CompactionPolicy.hasMarkedSegment(table, shard, marks))
                     .toArray();
             if (shards.length == 0) {
                 return;

@@ -2,6 +2,7 @@ package gangway.coordinator.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
 import gangway.coordinator.cluster.ControlPlane;
@@ -68,9 +69,13 @@ final class TableMaintenance {
         session.getTransaction().requireSingleStatement("VACUUM");
         List<CatalogChange> marks =
                 Lists.transform(tables, table -> new CatalogChange.RequestRewrite(table.id(), isFull));
-        session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+        Catalog catalog = session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
         for (TableDefinition table : tables) {
-            new RewriteWait(controlPlane, session.getCancellation(), table.id()).awaitRewrite();
+            Table marked = catalog.tables().get(table.id());
+            if (marked != null) {
+                new RewriteWait(controlPlane, session.getCancellation(), table.id(), marked.rewriteMarks())
+                        .awaitRewrite();
+            }
         }
     }
 }

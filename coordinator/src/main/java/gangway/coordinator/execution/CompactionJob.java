@@ -9,10 +9,13 @@ import gangway.control.catalog.Segment;
 import gangway.control.catalog.Table;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +81,23 @@ public record CompactionJob(
             Catalog catalog, Table table, boolean isLong, IntFunction<List<Segment>> selector) {
         Map<Integer, List<Segment>> inputsByShard = new TreeMap<>();
         long remainingRowCount = MAX_ROW_COUNT_PER_WORKER * catalog.liveWorkers().length;
-        // The shards with the most segments come first, so that none is passed over for ever.
-        List<Integer> shards = table.writes().findNonEmptyShards().stream()
+        Predicate<Integer> isReadable = shard -> catalog.getReadableReplicas(table.getId(), shard).length > 0;
+        // The oldest marked shard comes first, so that a rewrite advances while new marks apply to the finished shards.
+        Set<Integer> shards = new LinkedHashSet<>();
+        CompactionPolicy.listMarkedShards(table).stream()
+                .filter(shard ->
+                        isReadable.test(shard) && !selector.apply(shard).isEmpty())
+                .findFirst()
+                .ifPresent(shards::add);
+        // The shards with the most segments follow, so that none is passed over for ever.
+        table.writes().findNonEmptyShards().stream()
                 .boxed()
+                .filter(isReadable)
                 .sorted(Comparator.comparingInt(shard -> -table.writes().getWriteIds(shard).length))
-                .toList();
+                .forEachOrdered(shards::add);
         for (int shard : shards) {
             List<Segment> inputs = remainingRowCount > 0 ? selector.apply(shard) : List.of();
-            if (!inputs.isEmpty() && catalog.getReadableReplicas(table.getId(), shard).length > 0) {
+            if (!inputs.isEmpty()) {
                 inputsByShard.put(shard, inputs);
                 remainingRowCount -= Math.min(countRows(inputs), MAX_ROW_COUNT_PER_WORKER);
             }

@@ -79,7 +79,8 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 deletedIdsByShard,
                 compaction == null && insertedRowCount > 0,
                 keyColumnIds == null ? null : listComparableColumnIds(table, keyColumnIds),
-                keyColumnIds == null || insertedRowCount <= 0 ? null : KeyHashes.combineParts(keyColumnIds, keyHashes));
+                keyColumnIds == null || insertedRowCount <= 0 ? null : KeyHashes.combineParts(keyColumnIds, keyHashes),
+                /* inheritsRewriteMarks= */ compaction != null);
         CatalogChange change = new CatalogChange.AppendWrite(
                 table.id(),
                 table.schemaVersion(),
