@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class CoordinatorFailureTest extends ExecutionTestBase {
@@ -86,6 +87,37 @@ class CoordinatorFailureTest extends ExecutionTestBase {
             assertThat(queryRows(connection, sql)).containsExactly("1");
         }
         assertThat(nodes.queryRows(ticketSql)).containsExactly("succeeded|coordinator-0");
+    }
+
+    @Test
+    void cancellingARepeatCancelsItsTicketOnlyIfTheFirstClientIsLost() throws Exception {
+        String sql =
+                "SELECT count(*) FROM shipments WHERE id = 1 AND pg_sleep(CASE id WHEN 1 THEN 60 ELSE 0 END) IS NOT NULL";
+        String setupSql = "SET gangway.request_id = 'abandoned'";
+        String ticketSql = "SELECT state, coordinator FROM gangway.tickets WHERE request_id = 'abandoned'";
+        nodes.executeSql("CREATE TEAM abandoning");
+        ThrowingCallable repeat = () -> {
+            try (Connection connection = openSession("abandoning", "SET statement_timeout = '3s'; " + setupSql)) {
+                queryRows(connection, sql);
+            }
+        };
+        try (Connection connection = openSession("abandoning", setupSql)) {
+            var _ = BackgroundClients.startTask(() -> queryRows(connection, sql));
+            cluster.waitForRows(ticketSql, "running|coordinator-1");
+            assertThatThrownBy(repeat).hasMessageContaining("statement timeout");
+            assertThat(nodes.queryRows(ticketSql)).containsExactly("running|coordinator-1");
+            nodes.killNode("coordinator-1");
+            try {
+                cluster.waitForRows(ticketSql, "running|coordinator-0");
+            } finally {
+                nodes.startNode("coordinator-1");
+            }
+        }
+
+        assertThatThrownBy(repeat).hasMessageContaining("statement timeout");
+
+        cluster.waitUntilIdle();
+        assertThat(nodes.queryRows(ticketSql)).singleElement().asString().startsWith("cancelled|");
     }
 
     @Test

@@ -64,6 +64,9 @@ public sealed interface Command {
     /** Adds the CPU time of an attempt whose grant the managers had revoked, so that no release carries it. */
     record AddCpuTime(long ticketId, long cpuMillis) implements Command {}
 
+    /** Like {@link EndTicket}, but only for the read of a connection whose coordinator has been lost. */
+    record EndOrphanedRead(long ticketId, SqlError error) implements Command {}
+
     /** Lets a queued ticket that waits for the space priority run without it. */
     record WaiveSpacePriority(long ticketId) implements Command {}
 

@@ -290,6 +290,7 @@ public final class ClusterStateMachine {
             }
             case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
             case Command.ReleaseGrant release -> tickets.releaseGrant(release);
+            case Command.EndOrphanedRead(long ticketId, SqlError error) -> tickets.endOrphanedRead(ticketId, error);
             case Command.WaiveSpacePriority(long ticketId) -> tickets.waiveSpacePriority(ticketId);
             case Command.SetDeletedTable(long ticketId, long tableId) ->
                 tickets.setDeletedTable(coordinatorId, ticketId, tableId);

@@ -226,6 +226,16 @@ public final class TicketRegistry {
         }
     }
 
+    void endOrphanedRead(long ticketId, SqlError error) {
+        LiveTicket ticket = ticketsById.get(ticketId);
+        if (ticket != null && !ticket.request.isDetached()) {
+            CoordinatorRecord clientCoordinator = coordinators.findById(ticket.clientCoordinatorId);
+            if (clientCoordinator == null || !clientCoordinator.hasLease()) {
+                endTicket(ticketId, error);
+            }
+        }
+    }
+
     /** Returns whether the write has released its grant with success, and its intent is still open. */
     boolean canCommitWrite(long writeId) {
         LiveTicket ticket = ticketsByWriteId.get(writeId);

@@ -92,6 +92,7 @@ final class QueryExecution implements Attempt.Listener {
     private @Nullable Future<?> timeout;
     private @Nullable Future<?> minimalVectorTimeout;
     private @Nullable Thread joinThread;
+    private long joinedTicketId;
 
     /** The latest ticket, or 0. Other threads read it. */
     private volatile long currentTicketId;
@@ -425,6 +426,7 @@ final class QueryExecution implements Attempt.Listener {
             endQuery(null);
             return;
         }
+        joinedTicketId = ticketId;
         joinThread = Thread.startVirtualThread(() -> {
             try {
                 Ticket ticket = JoinedTicket.awaitFinishedTicket(controlPlane, ticketId);
@@ -463,6 +465,9 @@ final class QueryExecution implements Attempt.Listener {
 
     /** Ends the query with {@code error}. A running attempt first collects its workers' confirmations. */
     void cancelQuery(SqlError error) {
+        if (joinedTicketId != 0 && error.state() == SqlState.QUERY_CANCELED) {
+            controlPlane.sendCommand(new Command.EndOrphanedRead(joinedTicketId, error));
+        }
         performTicketAction(retries.onCancelled(error));
     }
 
