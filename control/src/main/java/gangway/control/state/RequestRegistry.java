@@ -255,6 +255,7 @@ public final class RequestRegistry {
                                 request.keys(),
                                 request.statements(),
                                 request.parameterOidsByStatement(),
+                                request.parameterKindDigest(),
                                 request.temporaryNames(),
                                 request.removedTemporaryNames()),
                         commit.clusterTimeMillis(),

@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param parameterOidsByStatement the parameter types of each write, by the hash of its text. A repeat can't infer them if
  *     the write's table is gone.
+ * @param parameterKindDigest distinguishes parameters of different kinds with one representation; 0 if it is unknown
  * @param temporaryNames the names that the transaction gave to temporary relations, which a repeat does not create
  * @param removedTemporaryNames the names of the earlier temporary relations that it dropped or renamed
  */
@@ -16,10 +17,11 @@ public record RequestRecord(
         List<RequestKey> keys,
         List<StatementRun> statements,
         Map<Long, int[]> parameterOidsByStatement,
+        long parameterKindDigest,
         List<String> temporaryNames,
         List<String> removedTemporaryNames) {
     public RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
-        this(team, keys, statements, Map.of(), List.of(), List.of());
+        this(team, keys, statements, Map.of(), 0, List.of(), List.of());
     }
 
     /**

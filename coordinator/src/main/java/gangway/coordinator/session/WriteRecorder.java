@@ -65,6 +65,7 @@ final class WriteRecorder {
             requestIds.forgetRetainedReads();
             return Optional.of(execution.get());
         });
+        requestIds.recordParameterKinds(statement.parameterTypes(), parameters);
         if (outcome.isEmpty()) {
             return statement.syntax() instanceof DataStatement.CopyFrom copy
                     ? new StatementResult.CopyIn(

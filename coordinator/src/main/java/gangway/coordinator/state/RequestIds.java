@@ -191,6 +191,11 @@ public final class RequestIds {
         checkedSearchPath = searchPath;
     }
 
+    /** Logs the parameters of a statement that has run or was skipped. */
+    public void recordParameterKinds(List<DataType> types, List<@Nullable Object> values) {
+        log.addParameterKinds(types, values);
+    }
+
     public void recordParameterTypes(String sql, List<DataType> types) {
         if (!types.isEmpty() && parameterOidsByStatement.size() < MAX_TYPED_STATEMENT_COUNT) {
             parameterOidsByStatement.computeIfAbsent(
@@ -241,6 +246,8 @@ public final class RequestIds {
         RequestRecord recorded = requireNonNull(original);
         // Changes without a statement come from a function, and can't be compared.
         if (!hasStatements()
+                || (recorded.parameterKindDigest() != 0
+                        && recorded.parameterKindDigest() != log.getParameterKindDigest())
                 || !log.hasSameStatements(recorded.statements())
                 || !new HashSet<>(recorded.keys()).containsAll(listKeys())) {
             throw createAlreadyCommittedError();
@@ -262,6 +269,7 @@ public final class RequestIds {
                         listKeys(),
                         log.listRuns(),
                         new TreeMap<>(parameterOidsByStatement),
+                        log.getParameterKindDigest(),
                         session.getTransaction().listTemporaryNames(),
                         session.getTransaction().listRemovedNames(session.getTemporarySchema()));
     }

@@ -1,7 +1,11 @@
 package gangway.coordinator.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.control.ticket.RequestRecord.StatementRun;
 import gangway.control.ticket.StatementDigest;
 import java.util.ArrayList;
@@ -14,7 +18,26 @@ final class StatementLog {
     /** Beyond this many runs, statements with equal tags share one, so that a batch of inserts has a small record. */
     private static final int SEPARATE_RUN_COUNT = 16;
 
+    private static final long EMPTY_KIND_DIGEST = 1;
+
     private final List<StatementRun> runs = new ArrayList<>();
+
+    private long parameterKindDigest = EMPTY_KIND_DIGEST;
+
+    /** The hash of a statement has only the boxed values, among which a date or a time equals an integer. */
+    void addParameterKinds(List<DataType> types, List<@Nullable Object> values) {
+        for (int index = 0; index < types.size(); index++) {
+            TypeKind kind = requireNonNullElse(types.get(index).elementType(), types.get(index))
+                    .kind();
+            // The type that a driver gives to a NULL can depend on the connection's earlier statements.
+            boolean isAmbiguous = values.get(index) != null && (kind.hasDate() || kind == TypeKind.TIME);
+            parameterKindDigest = StatementDigest.combineHashes(parameterKindDigest, isAmbiguous ? kind.getOid() : 0);
+        }
+    }
+
+    long getParameterKindDigest() {
+        return parameterKindDigest;
+    }
 
     void addStatement(long statementHash, String tag) {
         long digest = StatementDigest.combineHashes(
@@ -57,6 +80,7 @@ final class StatementLog {
 
     void clear() {
         runs.clear();
+        parameterKindDigest = EMPTY_KIND_DIGEST;
     }
 
     private static long countStatements(List<StatementRun> statementRuns) {
