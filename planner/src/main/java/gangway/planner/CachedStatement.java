@@ -1,5 +1,6 @@
 package gangway.planner;
 
+import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.RelationResolver;
@@ -9,18 +10,25 @@ import gangway.planner.template.BoundPlan;
 import gangway.planner.template.PlanTemplate;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** An analysis and its optimized plans, which all statements with the same key and pinned literals share. */
 final class CachedStatement {
     private final AnalyzedStatement analysis;
+    private final List<Expression> boundLiterals;
     private final RecordingResolver.Lookups lookups;
     private final PlanningPool pool;
     private final boolean callsCatalogFunction;
     private final Variants<PlanTemplate> colocatedTemplates = new Variants<>();
     private final Variants<PlanTemplate> fallbackTemplates = new Variants<>();
 
-    CachedStatement(AnalyzedStatement analysis, RecordingResolver.Lookups lookups, PlanningPool pool) {
+    CachedStatement(
+            AnalyzedStatement analysis,
+            List<Expression> boundLiterals,
+            RecordingResolver.Lookups lookups,
+            PlanningPool pool) {
+        this.boundLiterals = boundLiterals;
         this.analysis = analysis;
         this.lookups = lookups;
         this.pool = pool;
@@ -33,6 +41,11 @@ final class CachedStatement {
 
     boolean callsCatalogFunction() {
         return callsCatalogFunction;
+    }
+
+    /** Returns the session-dependent literals whose values are part of the analysis. A shared analysis has none. */
+    List<Expression> getBoundLiterals() {
+        return boundLiterals;
     }
 
     AnalyzedStatement getAnalysis() {

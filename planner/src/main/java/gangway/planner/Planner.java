@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
@@ -117,7 +118,11 @@ public final class Planner implements AutoCloseable {
         RecordingResolver resolver = new RecordingResolver(relations);
         AnalyzedStatement analysis = Analyzer.analyzeStatement(
                 SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
+        List<Expression> boundLiterals = normalized == null ? analysis.listSessionLiterals() : List.of();
         return new CachedStatement(
-                normalized == null ? analysis.bindLiterals(context) : analysis, resolver.getLookups(), pool);
+                boundLiterals.isEmpty() ? analysis : analysis.bindLiterals(context),
+                boundLiterals,
+                resolver.getLookups(),
+                pool);
     }
 }

@@ -1,8 +1,10 @@
 package gangway.planner;
 
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.expression.EvaluationContext;
 import gangway.expression.SessionValues;
+import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -12,6 +14,7 @@ import gangway.planner.template.Bindings;
 import gangway.sql.analysis.AnalyzedStatement;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.syntax.NormalizedStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,26 @@ public final class PreparedQuery {
     /** Returns whether every name still resolves to the same relation. If not, the caller prepares the text again. */
     public boolean isCurrent(RelationResolver relations) {
         return statement.isCurrent(relations);
+    }
+
+    public SessionValues getLiteralSession() {
+        return literalSession;
+    }
+
+    /** Returns whether the literals would have the same values if the text were prepared in {@code session}. */
+    public boolean hasSameLiteralValues(SessionValues session) {
+        try {
+            return session.equals(literalSession) || evaluateLiterals(session).equals(evaluateLiterals(literalSession));
+        } catch (SqlException _) {
+            // A date may be invalid in another DateStyle.
+            return false;
+        }
+    }
+
+    private List<@Nullable Object> evaluateLiterals(SessionValues session) {
+        List<@Nullable Object> values = new ArrayList<>(analysis.literals().bindParameters(List.of(), text, session));
+        statement.getBoundLiterals().forEach(cast -> values.add(Evaluator.evaluateConstant(cast, () -> session)));
+        return values;
     }
 
     /**

@@ -133,6 +133,30 @@ class RequestIdTest extends ClientTestBase {
         client.assertRows("SELECT count(*), sum(n) FROM report", "101|1");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "date, 1970-01-06, int, 5",
+        "boolean, true, int, 1",
+        "date[], {1970-01-06}, int[], {5}",
+        "timestamp, 1970-01-01 10:00, time, 10:00"
+    })
+    void distinguishesParametersWithOneRepresentation(String type, String value, String otherType, String otherValue)
+            throws SQLException {
+        insertParameter(type, value);
+        insertParameter(type, value);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> insertParameter(otherType, otherValue));
+        client.assertRows("SELECT count(*) FROM report", "2");
+    }
+
+    @Test
+    void repeatMayDeclareAWiderParameterType() throws SQLException {
+        insertParameter("int", "5");
+        insertParameter("bigint", "5");
+
+        client.assertRows("SELECT count(*) FROM report", "2");
+    }
+
     @Test
     void comparesTheDataOfACopy() throws Exception {
         assertThat(copyRows("2\n3\n")).isEqualTo(2);
@@ -379,6 +403,24 @@ class RequestIdTest extends ClientTestBase {
         otherClient.assertRows(query, expectedValue);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-01, 0, 2|0",
+        "2027-01-01, 20000, 2|0",
+        "2027-01-01 00:00+09, 0, 1|15",
+        "2027-01-01 00:00+09, 20000, 1|15"
+    })
+    void readRunsAgainOnlyIfItsPreparedLiteralsHadOtherValues(String literal, int paddingLength, String expectedRow)
+            throws SQLException {
+        String query = "SELECT n, extract(hour FROM timestamptz '%s') FROM report WHERE n::text <> '%s'"
+                .formatted(literal, "x".repeat(paddingLength));
+        client.execute("SET TIME ZONE 'Asia/Tokyo'", "PREPARE hours AS " + query, "SET TIME ZONE 'UTC'", setId);
+        client.assertRows("EXECUTE hours", "1|15");
+
+        otherClient.execute("UPDATE report SET n = 2", "SET TIME ZONE 'UTC'", "PREPARE hours AS " + query, setId);
+        otherClient.assertRows("EXECUTE hours", expectedRow);
+    }
+
     @Test
     void readRunsAgainWithAnotherParameterType() throws SQLException {
         client.execute("PREPARE divide (int) AS SELECT (n / $1)::float8 FROM report", setId);
@@ -447,6 +489,14 @@ class RequestIdTest extends ClientTestBase {
             }
         }
         return replies;
+    }
+
+    private void insertParameter(String type, String value) throws SQLException {
+        client.execute(
+                "DEALLOCATE ALL",
+                "PREPARE write (%s) AS INSERT INTO report VALUES (length($1::text))".formatted(type),
+                setId,
+                "EXECUTE write ('%s')".formatted(value));
     }
 
     private void insertBatch(int middleValue) throws SQLException {

@@ -121,6 +121,35 @@ class CoordinatorFailureTest extends ExecutionTestBase {
     }
 
     @Test
+    void preparedReadKeepsTheTimeZoneOfItsLiteralsAfterItsCoordinatorIsLost() throws Exception {
+        String setupSql = """
+                SET TIME ZONE 'Asia/Tokyo';
+                PREPARE report AS SELECT extract(hour FROM timestamptz '2027-01-01') FROM shipments WHERE id = 1;
+                SET TIME ZONE 'UTC';
+                SET gangway.request_id = 'zoned'
+                """;
+        String pendingSql =
+                "SELECT coordinator FROM gangway.tickets WHERE team = 'zoned' AND state IN ('queued', 'running')";
+        nodes.executeSql("CREATE TEAM zoned", "ALTER TEAM zoned PAUSE");
+        try (Connection connection = openSession("zoned", setupSql)) {
+            Future<List<String>> answer = BackgroundClients.startTask(() -> queryRows(connection, "EXECUTE report"));
+            cluster.waitForRows(pendingSql, "coordinator-1");
+            nodes.killNode("coordinator-1");
+            try {
+                cluster.waitForRows(pendingSql, "coordinator-0");
+                nodes.executeSql("ALTER TEAM zoned RESUME");
+                cluster.waitForRows(pendingSql);
+            } finally {
+                nodes.startNode("coordinator-1");
+            }
+            assertThatThrownBy(answer::get).hasCauseInstanceOf(SQLException.class);
+        }
+        try (Connection connection = openSession("zoned", setupSql)) {
+            assertThat(queryRows(connection, "EXECUTE report")).containsExactly("15");
+        }
+    }
+
+    @Test
     void adoptedReadGetsTheValuesOfItsConnection() throws Exception {
         String sql =
                 "SELECT pg_backend_pid(), current_setting('application_name'), current_setting('lock_timeout'), count(*), now() FROM shipments";

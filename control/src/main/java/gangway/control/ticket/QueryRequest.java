@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDetached whether the statement needs no client connection, as with HTTP
  * @param deletedTableId the table from which the statement deletes or updates rows, or 0
  * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
- *     or temporary tables, or because its text or parameters are too large to be stored
+ *     or temporary tables, because its literals would get other values, or because it is too large to be stored
  * @param isPrivileged whether the statement has an administrator's privileges
  * @param transactionTimeMicros the connection's {@code now()}, or 0 if there is no connection
  * @param statementTimeMicros likewise, its {@code statement_timestamp()}

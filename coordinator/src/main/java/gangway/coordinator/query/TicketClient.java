@@ -30,6 +30,7 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
 import gangway.engine.vector.BatchSizes;
+import gangway.expression.SessionValues;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
@@ -75,7 +76,7 @@ final class TicketClient {
                 invocation.query().sql(),
                 prepared.getParameterTypes(),
                 invocation.parameters(),
-                prepared.findWriteTarget() != null);
+                prepared.findWriteTarget() == null ? prepared : null);
         if (request.estimateBytes() > MAX_REQUEST_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -131,7 +132,7 @@ final class TicketClient {
         CatalogView view = session.getCatalogView();
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
-                createRequest(view, sql, List.of(), List.of(), true),
+                createRequest(view, sql, List.of(), List.of(), null),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
                 session.getTransaction().captureView(),
@@ -191,8 +192,19 @@ final class TicketClient {
                 });
     }
 
+    /** {@code read} is null for a write. */
     private QueryRequest createRequest(
-            CatalogView view, String sql, List<DataType> types, List<@Nullable Object> values, boolean isWrite) {
+            CatalogView view,
+            String sql,
+            List<DataType> types,
+            List<@Nullable Object> values,
+            @Nullable PreparedQuery read) {
+        boolean isWrite = read == null;
+        // An adopter would parse the literals with the settings and the time of this execution.
+        SessionValues literalSession =
+                read == null || read.hasSameLiteralValues(session.getValues(view.getExplicitSearchPath()))
+                        ? null
+                        : read.getLiteralSession();
         Identity identity = view.getAccess().identity();
         String requestId = findTicketRequestId(isWrite);
         // The whole statement tells a repeated read from another one that reuses the request id.
@@ -200,6 +212,7 @@ final class TicketClient {
                 && (requestId != null
                         || (sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue)));
         boolean needsSession = !isComplete
+                || literalSession != null
                 || session.getTransaction().hasChanges()
                 || session.getTransaction().hasSnapshot()
                 || view.getSearchPath().contains(view.getTemporarySchema());
@@ -221,15 +234,15 @@ final class TicketClient {
                 identity.isAdministrator(),
                 session.getLatestStatement().transactionTimeMicros(),
                 session.getLatestStatement().timeMicros(),
-                requestId == null || isWrite ? 0 : hashContext(view, types));
+                requestId == null || isWrite ? 0 : hashContext(view, types, literalSession));
     }
 
     /** The resolved search path includes the session's temporary schema, if it has one. */
-    private long hashContext(CatalogView view, List<DataType> parameterTypes) {
+    private long hashContext(CatalogView view, List<DataType> parameterTypes, @Nullable SessionValues literalSession) {
         return StatementDigest.hashStatement(
                 "",
                 session.getSettings().listResultSettings(),
-                "",
+                literalSession == null ? "" : literalSession.timeZone() + literalSession.textStyle(),
                 List.of(view.getSearchPath(), Lists.transform(parameterTypes, DataType::getOid)));
     }
 

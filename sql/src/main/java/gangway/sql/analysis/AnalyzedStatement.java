@@ -11,8 +11,10 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,15 +57,30 @@ public record AnalyzedStatement(
 
     /** Evaluates the session-dependent literals that are not parameters. The result must not be shared between sessions. */
     public AnalyzedStatement bindLiterals(EvaluationContext context) {
-        QueryNode boundTree = QueryNodes.mapAllExpressions(
+        QueryNode boundTree =
+                mapSessionLiterals(cast -> new Constant(Evaluator.evaluateConstant(cast, context), cast.type()));
+        return new AnalyzedStatement(
+                boundTree, outputs, columns, parameterTypes, literals, readRelations, nodeCount, write);
+    }
+
+    /** Returns the expressions that {@link #bindLiterals} evaluates. */
+    public List<Expression> listSessionLiterals() {
+        List<Expression> casts = new ArrayList<>();
+        var _ = mapSessionLiterals(cast -> {
+            casts.add(cast);
+            return cast;
+        });
+        return casts;
+    }
+
+    private QueryNode mapSessionLiterals(UnaryOperator<Expression> mapper) {
+        return QueryNodes.mapAllExpressions(
                 tree,
                 expression -> Expressions.rewriteBottomUp(
                         expression,
-                        node -> node instanceof Expression.Cast(Constant literal, DataType type, boolean _)
+                        node -> node instanceof Expression.Cast(Constant literal, DataType _, boolean _)
                                         && Literals.isUnknown(literal)
-                                ? new Constant(Evaluator.evaluateConstant(node, context), type)
+                                ? mapper.apply(node)
                                 : node));
-        return new AnalyzedStatement(
-                boundTree, outputs, columns, parameterTypes, literals, readRelations, nodeCount, write);
     }
 }
