@@ -24,6 +24,27 @@ class SplitReadTest extends ExecutionTestBase {
             "ALTER TABLE staging ALTER amount TYPE text");
 
     @Test
+    void readsTheCatalogInTheVersionOfItsSplits() throws Exception {
+        nodes.executeSql(
+                "CREATE TABLE registry WITH (shards = 4) AS SELECT id FROM generate_series(1, 4000) id DISTRIBUTED BY (id)");
+        // PG_SLEEP is in upper case because the other test counts the tickets that have it in lower case.
+        String sql =
+                "SELECT count(*), to_regclass('sales') IS NULL FROM registry WHERE PG_SLEEP(0.01 + 0 * id)::text IS DISTINCT FROM 'x'";
+        try (Connection connection = nodes.openConnection(0, "admin")) {
+            connection
+                    .createStatement()
+                    .execute("SET gangway.split_reads = on; SET gangway.max_threads_per_worker = 1");
+            Future<List<String>> rows = BackgroundClients.startTask(() -> queryRows(connection, sql));
+            cluster.waitForRows("SELECT state FROM gangway.tickets WHERE sql LIKE '%to_regclass%'", "running");
+            nodes.executeSql("CREATE TABLE sales (id int); INSERT INTO registry VALUES (0)");
+            nodes.killNode("worker-1");
+            nodes.startNode("worker-1");
+
+            assertThat(rows.get()).singleElement().isIn("4000|t", "4001|f");
+        }
+    }
+
+    @Test
     void schemaChangeConflictsWithAWriteThatTheSplitsHaveNotRead() throws Exception {
         nodes.executeSql(
                 "CREATE TABLE staging WITH (shards = 4) AS SELECT n AS id, 1 AS amount FROM generate_series(1, 4000) n DISTRIBUTED BY (id)",

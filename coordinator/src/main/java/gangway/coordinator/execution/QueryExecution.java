@@ -374,8 +374,11 @@ final class QueryExecution implements Attempt.Listener {
             }
             long version =
                     specification.transaction().selectBase(committedCatalog).version();
-            handle.setReadSet(
-                    new ReadSet(splits == null ? version : splits.startAttempt(plan, catalog, version), plan.tables()));
+            handle.setReadSet(new ReadSet(
+                    splits == null
+                            ? version
+                            : splits.startAttempt(plan, catalog, version, specification.authorization()),
+                    plan.tables()));
             Attempt next = new Attempt(
                     services,
                     grant,
@@ -555,7 +558,8 @@ final class QueryExecution implements Attempt.Listener {
         try {
             Catalog catalog = specification.applyTransaction(controlPlane.getCatalog());
             return requireNonNull(plans).hasBetterPlan(running.getPlan(), catalog)
-                    && requireNonNull(splits).canContinue(running.getPlan(), catalog);
+                    && requireNonNull(splits).canContinue(running.getPlan(), catalog)
+                    && specification.authorization().checkStatement(catalog);
         } catch (SqlException _) {
             // A table has changed since the grant, which still pins the version that the query reads.
             return false;

@@ -57,14 +57,17 @@ final class SplitSequence implements AutoCloseable {
      * Keeps the finished splits if they fit the new attempt's plan, and its catalog still has the writes that they read.
      * Returns the committed version that the splits read: {@code committedVersion}, on which {@code catalog} is based, or
      * that of an earlier attempt.
+     *
+     * @param authorization tells whether the statement, which may have been bound again, holds in the splits' version
      */
-    long startAttempt(DistributedPlan newPlan, Catalog catalog, long committedVersion) {
+    long startAttempt(DistributedPlan newPlan, Catalog catalog, long committedVersion, Authorization authorization) {
         SplittablePlan previousPlan = plan;
         plan = isAbandoned ? null : SplittablePlan.findCut(newPlan, catalog);
         if (plan == null
                 || previousPlan == null
                 || !plan.hasSameSplits(previousPlan)
-                || !hasAllWrites(catalog, requireNonNull(readCatalog), newPlan)) {
+                || !hasAllWrites(catalog, requireNonNull(readCatalog), newPlan)
+                || !authorization.checkStatement(readCatalog)) {
             close();
             readCatalog = catalog;
             readVersion = committedVersion;
