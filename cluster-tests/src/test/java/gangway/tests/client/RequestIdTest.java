@@ -96,6 +96,23 @@ class RequestIdTest extends ClientTestBase {
         assertThat(runTwoQueries()).containsExactly(2, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s; SELECT count(*) FROM pg_tables", "SELECT count(*) FROM report; %s"})
+    void laterQueryOfASnapshotGetsNoEarlierResult(String firstStatements) throws SQLException {
+        client.execute("SET default_transaction_isolation = 'repeatable read'");
+        for (int expectedValue = 1; expectedValue <= 2; expectedValue++) {
+            try (Statement statement = client.connection().createStatement()) {
+                statement.execute(firstStatements.formatted(setId) + "; TABLE report");
+                statement.getMoreResults();
+                assertThat(statement.getMoreResults()
+                                && statement.getResultSet().next())
+                        .isTrue();
+                assertThat(statement.getResultSet().getInt(1)).isEqualTo(expectedValue);
+            }
+            otherClient.execute("UPDATE report SET n = 2");
+        }
+    }
+
     @Test
     void repeatableReadFailsOnceAfterAReadThatGotAnEarlierResult() throws SQLException {
         client.execute("SET default_transaction_isolation = 'repeatable read'", setId, "SELECT sum(n) FROM report");
@@ -326,6 +343,14 @@ class RequestIdTest extends ClientTestBase {
         client.execute("CREATE TEMP TABLE draft AS SELECT 5 AS n");
         otherClient.execute("CREATE TEMP TABLE draft AS SELECT 5 AS n");
         String script = setId + "; BEGIN; " + derivation + "; COMMIT";
+        runScript(client, script);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));
+    }
+
+    @Test
+    void repeatFailsIfItsTemporaryTableWouldHideAnotherAfterALocalSearchPath() throws SQLException {
+        String script = setId + "; BEGIN; SET LOCAL search_path = pg_catalog; CREATE TEMP TABLE report (n int); COMMIT";
         runScript(client, script);
 
         SqlClient.assertSqlState(ALREADY_COMMITTED, () -> runScript(otherClient, script));

@@ -250,7 +250,9 @@ final class TicketClient {
     private @Nullable String findTicketRequestId(boolean isWrite) {
         RequestIds requestIds = session.getRequestIds();
         boolean isFirstUse = requestIds.attachPendingId();
-        return isWrite || (isFirstUse && !requestIds.isRepeat()) ? Strings.emptyToNull(requestIds.getLatestId()) : null;
+        return isWrite || (isFirstUse && requestIds.allowsRetainedRead())
+                ? Strings.emptyToNull(requestIds.getLatestId())
+                : null;
     }
 
     private static boolean isSmallValue(@Nullable Object value) {

@@ -168,7 +168,7 @@ final class StatementDispatcher {
 
     private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
         Statement syntax = prepared.syntax();
-        if (prepared.query() != null || (syntax != null && !(syntax instanceof SessionStatement))) {
+        if ((prepared.query() != null || syntax != null) && !(syntax instanceof SessionStatement)) {
             session.startDataAccess();
         }
         if (syntax == null) {

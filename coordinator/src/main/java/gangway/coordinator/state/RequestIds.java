@@ -53,6 +53,7 @@ public final class RequestIds {
 
     private @Nullable RequestRecord original;
     private @Nullable String checkedSearchPath;
+    private boolean hasReusedSnapshot;
     private boolean hasSkippedAnalyze;
 
     RequestIds(SessionState session, String startupId) {
@@ -116,6 +117,16 @@ public final class RequestIds {
         }
     }
 
+    /** Precedes each use of a snapshot but the first. All its reads must agree, so none may get an earlier result. */
+    void recordSnapshotReuse() {
+        hasReusedSnapshot = true;
+        forgetRetainedReads();
+    }
+
+    public boolean allowsRetainedRead() {
+        return !isRepeat() && !hasReusedSnapshot;
+    }
+
     public void recordRetainedRead(QueryRequest request, long ticketId, boolean isJoined) {
         retainedReads.add(new RetainedRead(request, ticketId, isJoined));
     }
@@ -164,15 +175,19 @@ public final class RequestIds {
      * client's later statements would then read or change the wrong one.
      */
     public void checkSkippedTemporaryNames() {
+        checkSkippedTemporaryNames(session.getSettings());
+    }
+
+    private void checkSkippedTemporaryNames(Settings settings) {
         RequestRecord recorded = requireNonNull(original);
-        String searchPath = session.getSettings().getValue(Setting.SEARCH_PATH);
+        String searchPath = settings.getValue(Setting.SEARCH_PATH);
         if (searchPath.equals(checkedSearchPath)
                 || (recorded.temporaryNames().isEmpty()
                         && recorded.removedTemporaryNames().isEmpty())) {
             return;
         }
         session.synchronizeCatalog();
-        CatalogView view = session.getCatalogView();
+        CatalogView view = session.createCatalogView(session.getTransaction().getCatalog(), settings);
         for (String name : Iterables.concat(recorded.temporaryNames(), recorded.removedTemporaryNames())) {
             boolean exists = view.findRelation(new QualifiedName(view.getTemporarySchema(), name)) != null;
             if (!(exists ? recorded.removedTemporaryNames() : recorded.temporaryNames()).contains(name)) {
@@ -252,6 +267,7 @@ public final class RequestIds {
                 || !new HashSet<>(recorded.keys()).containsAll(listKeys())) {
             throw createAlreadyCommittedError();
         }
+        checkSkippedTemporaryNames(session.getSettings().withoutLocalValues());
     }
 
     /** Makes {@link #isRepeat} ask again. */
@@ -286,6 +302,7 @@ public final class RequestIds {
         checkedIds.clear();
         original = null;
         checkedSearchPath = null;
+        hasReusedSnapshot = false;
         hasSkippedAnalyze = false;
         retainedReads.clear();
     }

@@ -199,7 +199,7 @@ public final class SessionState {
         if (transaction.needsSnapshot()) {
             requestIds.checkAttachedIds();
         } else if (transaction.hasSnapshot()) {
-            requestIds.forgetRetainedReads();
+            requestIds.recordSnapshotReuse();
         }
         transaction.startDataAccess(latestIdentity.team());
     }
