@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -285,6 +286,28 @@ final class TicketApiTest {
         }
         assertThat(parseBody(postQuery(sql, table)).get("ticket_id")).isEqualTo(ticketId);
         assertThat(cluster.queryRows("TABLE " + table)).containsExactly("1");
+    }
+
+    @Test
+    void refusesTheIdOfAFailedTicketAfterAConnectionCommitsIt() throws Exception {
+        cluster.executeSql("CREATE TABLE divisors AS SELECT 0 AS n", "GRANT ALL ON divisors TO finance");
+        String sql = "INSERT INTO divisors SELECT 6 / n FROM divisors";
+        long ticketId = submitQuery(sql);
+        waitUntilAsserted(() ->
+                assertThat(sendRequest("GET", "/v1/queries/" + ticketId).body()).contains("\"state\":\"failed\""));
+        assertThat(submitQuery(sql)).isEqualTo(ticketId);
+
+        try (Connection connection = cluster.openConnection(0, TEAM);
+                Statement statement = connection.createStatement()) {
+            statement.execute("UPDATE divisors SET n = 2");
+            statement.execute("SET gangway.request_id = '%s'".formatted(sql));
+            statement.execute(sql);
+        }
+
+        HttpResponse<String> response = postQuery(sql, sql);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(409);
+        assertThat(response.body()).contains("23505", "has already committed");
+        assertThat(cluster.queryRows("TABLE divisors")).containsExactlyInAnyOrder("2", "3");
     }
 
     private static HttpResponse<String> postQuery(String sql, String requestId) throws Exception {

@@ -14,6 +14,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.coordinator.cluster.TeamCarriers;
@@ -82,8 +83,24 @@ final class TicketResource {
                     "request id \"%s\" belongs to ticket %s, which has another statement; use a new id for each statement"
                             .formatted(request.requestId(), ticket.ticketId()));
         }
+        rejectSupersededFailure(ticket, request);
         exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticket.ticketId());
         Responses.sendJson(exchange, HTTP_ACCEPTED, formatTicket(ticket));
+    }
+
+    /** A client repeats a failed ticket under a new id, which writes twice if a connection has since committed this id. */
+    private void rejectSupersededFailure(Ticket ticket, QueryRequest request) {
+        RequestKey key = request.findRequestKey();
+        SqlError error = ticket.error();
+        if (key != null
+                && error != null
+                && error.state() != SqlState.UNIQUE_VIOLATION
+                && reader.isRequestCommitted(key)) {
+            throw new HttpException(
+                    HTTP_CONFLICT,
+                    SqlState.UNIQUE_VIOLATION,
+                    key.createAlreadyCommittedError().message());
+        }
     }
 
     void sendTicket(HttpExchange exchange, Identity identity, long ticketId) throws IOException {

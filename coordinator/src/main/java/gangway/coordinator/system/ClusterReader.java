@@ -83,6 +83,12 @@ public final class ClusterReader {
         return hash == 0 || hash == request.hashStatement();
     }
 
+    public boolean isRequestCommitted(RequestKey key) {
+        return readState(new ReadRequest.GetCommittedRequest(key), ReadResult.CommittedRequest.class)
+                        .request()
+                != null;
+    }
+
     /** The facts about any ticket that are no secret. */
     public record TicketOwner(String team, boolean isPrivileged) {}
 
