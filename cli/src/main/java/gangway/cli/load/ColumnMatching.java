@@ -1,7 +1,9 @@
 package gangway.cli.load;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
@@ -12,10 +14,12 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -26,12 +30,16 @@ final class ColumnMatching {
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\pL\\pM\\pN_]");
     /** An underscore between digits is significant: q1_1 is not q11. */
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<!\\pN)_++|_++(?!\\pN)");
+    /** The other characters tell "Margin $" from "Margin %". */
+    private static final Pattern NON_UNIT_CHARACTER = Pattern.compile("[^\\p{Sc}%‰#]");
 
     private static final List<UnaryOperator<String>> NAME_FORMS = List.of(
             name -> name,
             name -> name.toLowerCase(Locale.ROOT),
+            name -> normalizeName(name) + getUnitSymbols(name),
             ColumnMatching::normalizeName,
-            name -> WORD_SEPARATOR.matcher(normalizeName(name)).replaceAll(""));
+            name -> removeSeparators(name) + getUnitSymbols(name),
+            ColumnMatching::removeSeparators);
 
     private ColumnMatching() {}
 
@@ -39,9 +47,10 @@ final class ColumnMatching {
     static List<CopyColumn> mergeColumns(List<SourceFile> files) {
         Map<String, CopyColumn> columnsByName = new LinkedHashMap<>();
         Map<String, OutlineEvidence> outlinesByName = new HashMap<>();
+        Set<String> ambiguousNames = findAmbiguousNames(files);
         for (SourceFile file : files) {
             List<CopyColumn> columns = file.getColumns();
-            List<String> names = chooseNames(columns, List.copyOf(columnsByName.values()));
+            List<String> names = chooseNames(columns, List.copyOf(columnsByName.values()), ambiguousNames);
             for (int index = 0; index < columns.size(); index++) {
                 String name = names.get(index);
                 columnsByName.merge(
@@ -61,23 +70,46 @@ final class ColumnMatching {
         return List.copyOf(columnsByName.values());
     }
 
+    /** Returns the names that normalization would confuse with another of the same file, or with one of another unit. */
+    private static Set<String> findAmbiguousNames(List<SourceFile> files) {
+        Set<String> names = new HashSet<>();
+        Set<String> repeatedNames = new HashSet<>();
+        SetMultimap<String, String> unitsByName = HashMultimap.create();
+        for (SourceFile file : files) {
+            Set<String> normalizedNames = new HashSet<>(Set.of(""));
+            for (String name : Lists.transform(file.getColumns(), CopyColumn::name)) {
+                names.add(name);
+                if (!normalizedNames.add(normalizeName(name))) {
+                    repeatedNames.add(normalizeName(name));
+                }
+                if (!getUnitSymbols(name).isEmpty()) {
+                    unitsByName.put(removeSeparators(name), getUnitSymbols(name));
+                }
+            }
+        }
+        names.removeIf(name -> !repeatedNames.contains(normalizeName(name))
+                && unitsByName.get(removeSeparators(name)).size() < 2);
+        return names;
+    }
+
     /** Returns the new table's name for each of one file's {@code columns}: that of the earlier column that it alone matches, if any. */
-    private static List<String> chooseNames(List<CopyColumn> columns, List<CopyColumn> earlierColumns) {
-        List<String> normalizedNames =
-                columns.stream().map(column -> normalizeName(column.name())).toList();
+    private static List<String> chooseNames(
+            List<CopyColumn> columns, List<CopyColumn> earlierColumns, Set<String> ambiguousNames) {
         List<List<CopyColumn>> matches = columns.stream()
-                .map(column -> findMatches(column.name(), earlierColumns))
+                .map(CopyColumn::name)
+                .map(name -> findMatches(name, earlierColumns).stream()
+                        .filter(match -> !ambiguousNames.contains(name)
+                                || getUnitSymbols(match.name()).equals(getUnitSymbols(name)))
+                        .toList())
                 .toList();
         List<String> names = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             List<CopyColumn> match = matches.get(index);
-            String name = normalizedNames.get(index);
-            if (match.size() == 1 && !name.isEmpty() && Collections.frequency(matches, match) == 1) {
+            String name = columns.get(index).name();
+            if (match.size() == 1 && Collections.frequency(matches, match) == 1) {
                 names.add(match.getFirst().name());
             } else {
-                // Only their symbols tell "Margin $" from "Margin %".
-                boolean isDistinct = !name.isEmpty() && Collections.frequency(normalizedNames, name) == 1;
-                names.add(isDistinct ? name : columns.get(index).name());
+                names.add(ambiguousNames.contains(name) ? name : normalizeName(name));
             }
         }
         return names;
@@ -123,11 +155,25 @@ final class ColumnMatching {
             List<CopyColumn> matches = columns.stream()
                     .filter(column -> form.apply(column.name()).equals(expected))
                     .toList();
-            if (!matches.isEmpty()) {
+            if (!expected.isEmpty() && matches.stream().anyMatch(column -> hasCompatibleUnits(name, column.name()))) {
                 return matches;
             }
         }
         return List.of();
+    }
+
+    private static boolean hasCompatibleUnits(String leftName, String rightName) {
+        String left = getUnitSymbols(leftName);
+        String right = getUnitSymbols(rightName);
+        return left.isEmpty() || right.isEmpty() || left.equals(right);
+    }
+
+    private static String getUnitSymbols(String name) {
+        return NON_UNIT_CHARACTER.matcher(name).replaceAll("");
+    }
+
+    private static String removeSeparators(String name) {
+        return WORD_SEPARATOR.matcher(normalizeName(name)).replaceAll("");
     }
 
     /** Returns {@code name} in lower case with underscores between words. */

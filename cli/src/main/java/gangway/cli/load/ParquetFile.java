@@ -15,6 +15,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.value.Integers;
 import gangway.formats.CopyColumn;
@@ -43,6 +44,7 @@ final class ParquetFile implements SourceFile {
     private final List<ParquetColumn> columns = new ArrayList<>();
     private final long rowCount;
     private final boolean isFromFastparquet;
+    private final PandasMetadata.@Nullable RangeIndex rangeIndex;
 
     ParquetFile(Path path, LoadContext context) throws IOException {
         this.path = path;
@@ -71,7 +73,8 @@ final class ParquetFile implements SourceFile {
                             .formatted(rowGroup.columns().size(), columns.size()));
                 }
             }
-            PandasMetadata.requireStoredValues(reader.getFileMetaData().keyValueMetadata(), columns, isFromFastparquet);
+            rangeIndex = PandasMetadata.requireStoredValues(
+                    reader.getFileMetaData().keyValueMetadata(), columns, isFromFastparquet);
             rowCount = reader.getFileMetaData().numRows();
         } catch (IOException | RuntimeException exception) {
             throw createReadError(exception);
@@ -157,6 +160,12 @@ final class ParquetFile implements SourceFile {
             throws LoadException {
         IntFunction<String> locator = rowIndex -> path + ", row " + (precedingRowCount + rowIndex + 1);
         Vector vector = column.convertBatch(reader, locator);
+        if (rangeIndex != null && rangeIndex.name().equals(column.name) && rangeIndex.hasRowCount(rowCount)) {
+            for (int rowIndex = 0; rowIndex < reader.getRecordCount(); rowIndex++) {
+                rangeIndex.requireValue(
+                        path, precedingRowCount + rowIndex, Values.getValue(column.type, vector, rowIndex));
+            }
+        }
         return converter == null
                 ? vector
                 : converter.convertVector(column.getTypeFor(targetType), vector, reader.getRecordCount(), locator);

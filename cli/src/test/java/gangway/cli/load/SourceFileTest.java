@@ -290,6 +290,46 @@ class SourceFileTest {
                 .isEqualTo(columns.reversed());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Amount ($)        | Amount (€)        | Amount ($),Amount (€)
+            Net Amount $      | NetAmount €       | Net Amount $,NetAmount €
+            Amount %          | Amount $,Amount % | Amount %,Amount $
+            Amount $,Amount % | amount (%)        | Amount $,Amount %
+            Amount            | Amount,Amount %   | Amount,Amount %
+            Amount ($)        | amount $          | amount
+            Amount ($)        | Amount            | amount
+            """)
+    void separatesColumnsWithDifferentUnitSymbols(String firstHeader, String secondHeader, String expectedNames)
+            throws IOException {
+        Files.writeString(directory.resolve("1.csv"), "id," + firstHeader + "\n");
+        Files.writeString(directory.resolve("2.csv"), "id," + secondHeader + "\n");
+        List<SourceFile> files = openFiles(directory, null);
+
+        List<CopyColumn> columns = ColumnMatching.mergeColumns(files);
+
+        assertThat(columns.stream().map(CopyColumn::name).collect(Collectors.joining(",")))
+                .isEqualTo("id," + expectedNames);
+        assertThat(Stream.concat(
+                        ColumnMatching.findTargets(files.getFirst(), columns).stream(),
+                        ColumnMatching.findTargets(files.getLast(), columns).stream()))
+                .containsAll(columns);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"%, #", "?, #", "Amount (€), Amount ($)"})
+    void matchesNoColumnWithAnotherSymbol(String header, String columnName) {
+        assertThat(ColumnMatching.findMatches(header, List.of(new CopyColumn(columnName, DataType.TEXT, true))))
+                .isEmpty();
+    }
+
+    /** The frame's index {@code id} is 101 to 103, and its column {@code id} is 101, 102 and 7. */
+    @Test
+    void refusesRangeIndexThatDiffersFromTheColumnOfItsName() {
+        assertThatThrownBy(() -> readFile(Path.of("src/test/resources/load/shadowed_index.parquet"), null))
+                .hasMessageContainingAll("shadowed_index.parquet, row 3", "index \"id\"", "103");
+    }
+
     @Test
     void prefersByteOrderMarkToTheEncodingOption() throws IOException {
         Path path = Files.writeString(directory.resolve("data.csv"), "a,b\né,x\n", StandardCharsets.ISO_8859_1);
