@@ -19,8 +19,6 @@ Each analysis of a subquery allocates new column ids, so equal texts gave unequa
 `grouping`, `ORDER BY` and `DISTINCT ON` use it. The first version also replaced an argument without input columns, which
 PostgreSQL 18 does not make NULL.
 
-Not changed: the arguments and `ORDER BY` of an aggregate with `DISTINCT` are still compared by column id.
-
 ## Test
 
 `subquery_grouping_keys.slt`, which also runs on PostgreSQL. Ten of its queries failed without the fix.

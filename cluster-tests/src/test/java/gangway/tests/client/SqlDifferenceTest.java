@@ -54,6 +54,23 @@ class SqlDifferenceTest extends ClientTestBase {
                 client.queryRows("SELECT pg_get_viewdef('described'::regclass)").getFirst(), expectedRows);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT row_to_json(n)::text FROM %s n",
+                "SELECT n::text FROM %s n",
+                "SELECT ROW(n.*)::text FROM %s n",
+                "SELECT to_jsonb(n)::text FROM (SELECT 1) s LEFT JOIN %s n ON true"
+            })
+    void wholeRowOmitsSystemColumns(String template) throws SQLException {
+        String query = template + " WHERE nspname = 'public'";
+
+        client.assertRows(
+                query.formatted("pg_namespace"),
+                client.queryRows(query.formatted("(SELECT oid, nspname, nspowner, nspacl FROM pg_namespace)"))
+                        .getFirst());
+    }
+
     @Test
     @ExpectedToFail(value = "KQ5: CASE does not guard a recursive subquery", withExceptions = AssertionError.class)
     void branchThatNoRowTakesDoesNotRunItsRecursion() {

@@ -89,7 +89,9 @@ final class AggregateAnalyzer {
     }
 
     Expression analyzeAggregate(String name, FunctionCall call, List<Expression> arguments) {
-        List<OrderKey> orderBy = expressions.analyzeSortItems(call.orderBy());
+        List<OrderKey> orderBy = OrderKey.mapExpressions(
+                expressions.analyzeSortItems(call.orderBy()),
+                key -> call.isDistinct() ? context.equivalence.findEquivalent(key, arguments) : key);
         List<Expression> sortValues = orderBy.stream().map(OrderKey::expression).toList();
         ResolvedCall<AggregateFunction> resolved = FunctionRegistry.resolveAggregate(
                 name, call.isWithinGroup() ? QueryNodes.concatenate(sortValues, arguments) : arguments);

@@ -259,9 +259,8 @@ final class ExpressionAnalyzer {
     }
 
     private List<Expression> readWholeRow(Namespace.Table table) {
-        List<Expression> values = Field.getValues(table.rowFields());
-        context.references.recordWholeRow(values);
-        return values;
+        context.references.recordWholeRow(Field.getValues(table.rowFields()));
+        return Field.getValues(Field.selectVisible(table.rowFields()));
     }
 
     private Expression resolveBooleanTest(BooleanTest test) {

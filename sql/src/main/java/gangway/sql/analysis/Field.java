@@ -29,6 +29,10 @@ record Field(String name, Expression value, boolean isHidden) {
                 .toList();
     }
 
+    static List<Field> selectVisible(List<Field> fields) {
+        return fields.stream().filter(field -> !field.isHidden).toList();
+    }
+
     static List<Field> selectByName(List<Field> fields, String name) {
         return fields.stream().filter(field -> field.name.equals(name)).toList();
     }

@@ -26,6 +26,21 @@ record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Na
         return rewriteOuterReferences(FunctionRegistry.isVolatile(expression) ? resolveItem(expression) : expression);
     }
 
+    /** As in PostgreSQL, a subquery reads key columns. It reads a key expression only if that has an ungrouped column. */
+    Expression rewriteSubqueryExpression(Expression expression) {
+        return expression instanceof ColumnReference || (keys.containsKey(expression) && hasUngroupedColumn(expression))
+                ? rewriteOuterReferences(expression)
+                : Expressions.mapChildren(expression, this::rewriteSubqueryExpression);
+    }
+
+    private boolean hasUngroupedColumn(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof ColumnReference column
+                        && inputIds.get(column.index())
+                        && !keys.containsKey(column));
+    }
+
     Expression rewriteOuterReferences(Expression expression) {
         if (!Expressions.getColumnIndexes(expression).intersects(inputIds)) {
             return expression;

@@ -168,15 +168,21 @@ final class NodeBuilder {
     }
 
     private Subquery prepareSubquery(Subquery original) {
-        Subquery subquery = switch (original) {
-            case Subquery.SingleRow _ -> original;
-            case Subquery.AnyRow any -> new Subquery.AnyRow(any.query(), matchGroupKeys(any.test()), any.result());
-            case Subquery.SharedValue _ -> original.mapExpressions(this::matchGroupKeys);
-        };
-        Subquery rewritten =
-                groupedColumns == null ? subquery : subquery.mapExpressions(groupedColumns::rewriteOuterReferences);
+        Subquery rewritten = groupedColumns == null ? original : rewriteSubquery(original, groupedColumns);
         attachSubqueries(rewritten.getFreeIds());
         return rewritten;
+    }
+
+    /** A shared value and the operand of {@code IN} are expressions of the outer query. */
+    private Subquery rewriteSubquery(Subquery subquery, GroupedColumns columns) {
+        UnaryOperator<Expression> outerRewriter = value -> columns.rewriteOuterReferences(matchGroupKeys(value));
+        return switch (subquery) {
+            case Subquery.SingleRow _ -> subquery.mapExpressions(columns::rewriteSubqueryExpression);
+            case Subquery.AnyRow any ->
+                new Subquery.AnyRow(any.query(), outerRewriter.apply(any.test()), any.result())
+                        .mapExpressions(columns::rewriteSubqueryExpression);
+            case Subquery.SharedValue _ -> subquery.mapExpressions(outerRewriter);
+        };
     }
 
     private Expression rewriteExpression(Expression expression) {

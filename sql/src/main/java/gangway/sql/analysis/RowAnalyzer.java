@@ -40,12 +40,13 @@ final class RowAnalyzer {
                 return null;
             }
             context.references.recordWholeRow(Field.getValues(table.rowFields()));
-            return new AnalyzedRow(table.rowFields(), table.rowMarker());
+            return new AnalyzedRow(Field.selectVisible(table.rowFields()), table.rowMarker());
         }
         List<Field> fields = new ArrayList<>();
         for (SqlExpression field : row.fields()) {
             List<Expression> values = field instanceof SqlExpression.Star star
-                    ? Field.getValues(scope.resolveTable(star.qualifier()).fields())
+                    ? Field.getValues(Field.selectVisible(
+                            scope.resolveTable(star.qualifier()).fields()))
                     : List.of(fieldAnalyzer.apply(field));
             context.references.recordColumns(values);
             values.forEach(value -> fields.add(new Field("f" + (fields.size() + 1), value)));
