@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shapes of plans whose naive form takes quadratic time or repeats work. Other tests check their answers. */
 class JoinRewriteTest {
@@ -93,6 +94,7 @@ class JoinRewriteTest {
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM shipments s, events e WHERE s.shipment_id = e.shipment_id + 1",
+                "SELECT count(*) FROM shipments s JOIN customers c ON s.lane_id = c.name::int",
                 "SELECT sum(delay + 1) FROM shipments s, events e WHERE s.lane_id = e.shipment_id::int",
                 "SELECT count(*) FROM shipments, (SELECT shipment_id * 2 AS id FROM events) e WHERE shipment_id = id",
                 "SELECT count(*) FROM shipments, events WHERE (lane_id = trip_id AND delay + 1 = 2) OR (lane_id = trip_id AND ship_day = 3)"
@@ -101,6 +103,13 @@ class JoinRewriteTest {
         assertThat(findNodes(
                         "SELECT CASE WHEN name > 'a' THEN (%s) END FROM customers".formatted(subquery), Join.class))
                 .anyMatch(join -> join.type() == JoinType.INNER && !join.keys().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "WL9: a guard hides a join key that parses text", withExceptions = AssertionError.class)
+    void keepsAParsedHashKeyOfAConditionalSubquery() {
+        keepsTheHashKeyOfAConditionalSubquery(
+                "SELECT count(*) FROM shipments s, customers c WHERE s.lane_id = c.name::int");
     }
 
     /** A domain would be one more scan, which here is multiplied with the subquery's rows or repeated for each iteration. */
