@@ -1,4 +1,4 @@
-# WQ4: Subqueries as constant arguments, and two number templates (open)
+# WQ4: Subqueries as constant arguments, and two number templates (partly open)
 
 ## Found by
 
@@ -15,11 +15,13 @@ The result of a subquery is a column, which those arguments must not use. The te
 
 ## Fix
 
-None was attempted.
+A fraction may use an uncorrelated scalar subquery, which is constant in every group. No fix was attempted for the rest: a
+frame offset is a constant of the plan, and matching PostgreSQL's `to_number` here would drop the cents of an amount.
 
 ## Test
 
-Three tests of `SqlDifferenceTest` are expected to fail.
+`SqlDifferenceTest.acceptsASubqueryAsAFraction` failed without the fix, and `subquery_grouping_keys.slt` checks the values.
+Two tests of `SqlDifferenceTest` are expected to fail.
 
 ## Cost
 

@@ -107,7 +107,6 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "WQ4: a percentile's fraction cannot be a subquery", withExceptions = AssertionError.class)
     void acceptsASubqueryAsAFraction() {
         assertSucceeds("SELECT percentile_cont((SELECT 0.5)) WITHIN GROUP (ORDER BY id) FROM lines");
     }

@@ -21,7 +21,9 @@ import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Join;
 import gangway.sql.algebra.QueryNode.Rows;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.subquery.Subquery;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +61,7 @@ final class AggregationBuilder {
                 new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
         for (Definition<AggregateComputation> call : calls) {
             if (call.value().function().isOrderedSet()) {
-                // A percentile's fraction must be constant within a group.
-                call.value().arguments().stream().skip(1).forEach(groupedColumns::rewriteExpression);
+                call.value().arguments().stream().skip(1).forEach(this::checkDirectArgument);
             }
         }
         Expression setIndex = Literals.createInteger(0);
@@ -71,6 +72,16 @@ final class AggregationBuilder {
         }
         addGroupingMasks(setIndex);
         builder.setGroupedColumns(groupedColumns);
+    }
+
+    /** A percentile's fraction must be constant within a group, as keys and uncorrelated scalar subqueries are. */
+    private void checkDirectArgument(Expression argument) {
+        BitSet varyingIds = new BitSet();
+        QueryNodes.getOutputIds(builder.getNode()).stream()
+                .filter(id -> !(context.subqueries.get(id) instanceof Subquery.SingleRow row
+                        && row.getFreeIds().isEmpty()))
+                .forEach(varyingIds::set);
+        var _ = new GroupedColumns(keyColumns, varyingIds, scope.namespace()).rewriteExpression(argument);
     }
 
     /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
