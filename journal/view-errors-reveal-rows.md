@@ -32,8 +32,8 @@ rows, 0.18 and 0.19 s instead of 0.06 and 0.07 s. Deciding by the column's stati
 95% of the rows replaces them, and `infinity` hides the greatest finite date. A fix needs a form of condition that a scan uses
 for pruning and never evaluates.
 
-That decision was then reversed, because the manual promises the barrier: every such conversion now stays above it.
-`convertsNoDateOfAFilteredRow` failed before. A plain comparison of a date column still prunes.
+It was then landed after all, because the manual promises the barrier, and undone because it caused
+[VI4](VI4-date-conditions-stay-above-views.md). `convertsNoDateOfAFilteredRow` is expected to fail.
 
 ## Test
 
@@ -42,7 +42,6 @@ That decision was then reversed, because the manual promises the barrier: every 
 
 ## Cost
 
-A condition on a function or cast of a date no longer prunes the tables of a filtering view.
 A query on a view fails for an invalid constant that no row reaches. `LIKE ANY` on a filtering view is evaluated after
 the view, and its joins are not reordered with a reader's join that converts a date. A reader without `SELECT` on a
 view's tables sees no measurements, even if the view removes no rows.

@@ -74,9 +74,11 @@ public final class RowFailures {
 
     /**
      * Like {@link #canFail}, for an author who wants an error to reveal a row. Only extreme values overflow in a function
-     * or cast of a date, but a removed row, a conditional operand or the author's own table can supply one.
+     * or cast of a date, but a conditional operand can supply one for any row.
+     *
+     * @param hasChosenColumns whether a column can supply one too, because it may come from the author's own table
      */
-    public static boolean canFailDeliberately(Expression expression) {
+    public static boolean canFailDeliberately(Expression expression, boolean hasChosenColumns) {
         return canFail(expression)
                 || Expressions.containsNode(
                         expression,
@@ -84,14 +86,19 @@ public final class RowFailures {
                                 && switch (node) {
                                     case Call _, Cast _ ->
                                         Expressions.getChildren(node).stream()
-                                                .anyMatch(operand ->
-                                                        isDateOrTimestamp(operand.type()) && hasColumns(operand));
+                                                .anyMatch(operand -> isChosenDate(operand, hasChosenColumns));
                                     // One pattern may be invalid, and is reached only if the earlier ones do not
                                     // decide.
                                     case ArrayComparison comparison ->
                                         TOTAL_ARGUMENT_INDEXES.containsKey(comparison.operator());
                                     default -> false;
                                 });
+    }
+
+    private static boolean isChosenDate(Expression operand, boolean hasChosenColumns) {
+        return isDateOrTimestamp(operand.type())
+                && hasColumns(operand)
+                && (hasChosenColumns || Expressions.isConditional(operand));
     }
 
     /** Returns whether {@code expression} has a part that fails for all rows that reach it, if its constants are invalid. */

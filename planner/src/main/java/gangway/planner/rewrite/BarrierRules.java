@@ -25,7 +25,7 @@ final class BarrierRules {
     private BarrierRules() {}
 
     static boolean canPass(Expression conjunct, Sort sort) {
-        return isBarrier(sort) && !RowFailures.canFailDeliberately(conjunct);
+        return isBarrier(sort) && !RowFailures.canFailDeliberately(conjunct, /* hasChosenColumns= */ false);
     }
 
     static boolean containsBarrier(QueryNode tree) {
@@ -52,7 +52,10 @@ final class BarrierRules {
     }
 
     private static Exposure addConditions(Exposure exposure, List<Expression> conditions) {
-        return exposure == Exposure.FALLIBLE_CONDITION || conditions.stream().anyMatch(RowFailures::canFailDeliberately)
+        return exposure == Exposure.FALLIBLE_CONDITION
+                        || conditions.stream()
+                                .anyMatch(condition ->
+                                        RowFailures.canFailDeliberately(condition, /* hasChosenColumns= */ true))
                 ? Exposure.FALLIBLE_CONDITION
                 : Exposure.INFALLIBLE_CONDITION;
     }
