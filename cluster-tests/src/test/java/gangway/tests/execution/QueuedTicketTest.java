@@ -206,6 +206,25 @@ final class QueuedTicketTest {
     }
 
     @Test
+    void readsSystemTablesAtTheGrant() throws Exception {
+        createPausedTeam("cleaner");
+        cluster.executeSql("CREATE TABLE inventory (name text)", "GRANT ALL ON inventory TO cleaner");
+        String sql =
+                "DELETE FROM inventory WHERE name NOT IN (SELECT table_name FROM gangway.shards UNION ALL SELECT team FROM gangway.tickets)";
+        submitStatement(0, "cleaner", sql);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Integer> rowCount = executor.submit(() -> executeUpdate("cleaner", sql));
+            waitUntilAsserted(
+                    () -> assertThat(countUnfinishedTickets("cleaner")).isEqualTo(2));
+            cluster.executeSql("CREATE TABLE stock (id integer); INSERT INTO inventory VALUES ('stock')");
+
+            resumeTeam("cleaner", "succeeded|2");
+            assertThat(rowCount.get()).isZero();
+        }
+        assertThat(cluster.queryRows("TABLE inventory")).containsExactly("stock");
+    }
+
+    @Test
     void updateOfATableThatWasReplacedInTheQueueCommitsBesideInserts() throws Exception {
         createPausedTeam("updater");
         String creationSql = "CREATE TABLE rates AS SELECT 1 AS id, '' AS note; GRANT ALL ON rates TO updater";

@@ -127,6 +127,14 @@ public record Catalog(
         return workers.get(workerIndex);
     }
 
+    /** Returns whether the worker {@code name} is draining, although other workers have all of its current files. */
+    public boolean isDrainDue(String name) {
+        return workers.stream()
+                .anyMatch(worker -> worker.getName().equals(name)
+                        && worker.membership() == Worker.Membership.DRAINING
+                        && new DrainRule(groups.values(), workers).canCompleteDrain(worker.index()));
+    }
+
     /** Returns a table that exists in this version. */
     public Table getTable(long tableId) {
         return requireNonNull(tables.get(tableId), "tableId");

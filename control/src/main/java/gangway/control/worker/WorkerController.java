@@ -43,7 +43,6 @@ public final class WorkerController {
     private long requestedFence;
     private long oldestOpenWriteId = Long.MAX_VALUE;
     private long repliedAtMillis;
-    private long stopStartMillis;
     private long stopStateIndex;
     private int pendingStopReplyCount;
 
@@ -166,7 +165,6 @@ public final class WorkerController {
 
     /** Starts a planned stop, by asking the managers which writes are open. */
     public List<WorkerEffect> startStop(long nowMillis) {
-        stopStartMillis = nowMillis;
         stopStateIndex = position.stateIndex();
         // The first reply may answer an earlier heartbeat.
         pendingStopReplyCount = 2;
@@ -179,9 +177,7 @@ public final class WorkerController {
      * restart. Returns false while the managers are silent, so that a worker can stop without them.
      */
     public boolean hasOpenWrite(long nowMillis) {
-        boolean awaitsReply =
-                pendingStopReplyCount > 0 && nowMillis - stopStartMillis < Timeouts.HEARTBEAT_INTERVAL_MILLIS;
-        return (awaitsReply || oldestOpenWriteId <= stopStateIndex)
+        return (pendingStopReplyCount > 0 || oldestOpenWriteId <= stopStateIndex)
                 && nowMillis - repliedAtMillis < Timeouts.WORKER_TIMEOUT_MILLIS;
     }
 

@@ -73,6 +73,14 @@ final class WorkerControllerTest {
     }
 
     @Test
+    void stopWaitsForTheOpenWritesUntilTheManagersCountAsSilent() {
+        worker.startStop(0);
+
+        assertThat(worker.hasOpenWrite(3_000)).isTrue();
+        assertThat(worker.hasOpenWrite(5_000)).isFalse();
+    }
+
+    @Test
     void countsStartAboveTeamLimitAsViolation() {
         worker.requestStart(createGrant(11, 10), 0, 0);
         assertRejected(createGrant(12, 10));

@@ -8,6 +8,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
@@ -83,8 +84,7 @@ public final class AdministrationStatements {
             case AdministrationStatement.AlterDefaultPrivileges alter ->
                 applyChanges("ALTER DEFAULT PRIVILEGES", PrivilegeChanges.planDefaultChanges(view, alter));
             case AdministrationStatement.DrainNode drain -> drainNode(drain.name());
-            case AdministrationStatement.DropNode drop ->
-                applyAsAdministrator("DROP NODE", new CatalogChange.DropWorker(drop.name()));
+            case AdministrationStatement.DropNode drop -> dropNode(drop.name());
             case AdministrationStatement.CancelTicket cancel ->
                 cancelTicket(view.getAccess().identity(), cancel.ticketId());
             case AdministrationStatement.CancelTickets cancel ->
@@ -106,6 +106,20 @@ public final class AdministrationStatements {
         controlPlane.sendCommand(new Command.DrainCoordinator(name));
         session.getCancellation().awaitFuture(controlPlane.synchronizeCatalog());
         return "ALTER NODE";
+    }
+
+    private String dropNode(String name) {
+        session.getCatalogView().getAccess().requireAdministrator("run DROP NODE");
+        for (ManagerStatus manager : session.getServices().getControlPlane().listManagers()) {
+            if (!manager.isAlive() && session.getTransaction().getCatalog().isDrainDue(name)) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "the drain of worker \"%s\" waits for the manager at %s, which is down"
+                                .formatted(name, manager.address()),
+                        "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost.");
+            }
+        }
+        return applyChanges("DROP NODE", List.of(new CatalogChange.DropWorker(name)));
     }
 
     private String applyAsAdministrator(String command, CatalogChange change) {

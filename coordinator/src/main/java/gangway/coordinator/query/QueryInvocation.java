@@ -11,6 +11,7 @@ import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.Settings;
+import gangway.coordinator.system.SystemTables;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
@@ -46,7 +47,9 @@ public record QueryInvocation(
 
     private boolean readsCatalog() {
         return query.prepared().callsCatalogFunction()
-                || view.expandViews(query.prepared().getReadRelations()).anyMatch(PostgresCatalog::describesCatalog);
+                || view.expandViews(query.prepared().getReadRelations())
+                        .anyMatch(relation -> PostgresCatalog.describesCatalog(relation)
+                                || relation.name().schema().equals(SystemTables.SCHEMA_NAME));
     }
 
     /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */

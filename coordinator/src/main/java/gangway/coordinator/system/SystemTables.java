@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines the tables of the schema {@code gangway}. */
 public final class SystemTables {
-    static final String SCHEMA_NAME = "gangway";
+    public static final String SCHEMA_NAME = "gangway";
 
     private record ReservationRow(ReadResult.Reservation reservation, String worker, int threads) {}
 
