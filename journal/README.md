@@ -116,3 +116,230 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Review of storage, loading and the query runtime](review-runtime.md)
 - [Review storage for lost rows, and run thirty minutes of updates](storage-review.md)
 - [Review of the client interfaces](review-clients.md)
+
+## Bugs
+
+One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
+
+- [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
+- [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
+- [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)
+- [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
+- [D17: A manager can refuse its directory in an upgrade from 0.3.0 (open)](D17-snapshot-with-unlogged-grants.md)
+- [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
+- [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
+- [KC2: Concurrent DISTINCTs of long strings exhausted a heap (open, not reproduced)](KC2-distinct-of-long-strings.md)
+- [KC3: A call on one huge value cannot be canceled (partly open)](KC3-call-without-checkpoint.md)
+- [KC4: A released grant in a long call delays every team on its worker (open)](KC4-fence-waits-for-long-call.md)
+- [KC5: a manager that restarts while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
+- [KC7: Messages in transport queues counted against no team](KC7-uncounted-transport-queues.md)
+- [KC9: Calls without checkpoints can stall another team (open)](KC9-long-calls-hold-all-carriers.md)
+- [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)
+- [KC12: files and directories that a power failure could remove](KC12-missing-synchronizations.md)
+- [KC16: replaced files stay while a manager is down or a snapshot is open](KC16-replaced-files-fill-disks.md)
+- [KC17: five managers needed 45 s for their first quorum](KC17-slow-first-quorum.md)
+- [KC18: 275 queries failed at once in the close in which the leader lost power](KC18-failures-at-leader-power-loss.md)
+- [KC19: false alarms delay the verdicts on unreachable workers](KC19-false-alarms-delay-verdicts.md)
+- [KC20: a coordinator's heap had not leveled off after 30 minutes](KC20-coordinator-heap-growth.md)
+- [KC21: A write held a file for each shard, and its deletions are not counted (partly open)](KC21-open-files-and-deletion-bitmaps.md)
+- [KC22: Finished queries deviate from the weighted share (not a bug)](KC22-finished-queries-by-weight.md)
+- [KC23: A flood raises the p99 of other teams (not a bug)](KC23-shared-collection-pauses.md)
+- [KC24: A requeued query can wait for the holder of the space priority (not a bug)](KC24-wait-for-space-priority.md)
+- [KC25: A MERGE of wide rows got 53200 instead of spilling](KC25-merge-fails-on-small-workers.md)
+- [KC25b: Dictionaries of scanned columns exhausted the heap and ended workers](KC25b-dictionaries-fill-heap.md)
+- [KC26: A MERGE beside an INSERT of other keys can get 40001 (not a bug)](KC26-merge-beside-insert.md)
+- [KC28: a saturated coordinator's heartbeat was 6 s late](KC28-late-coordinator-heartbeat.md)
+- [KC29: Backfill lengthens the wait of full-width queries (not a bug)](KC29-backfill-delays-wide-queries.md)
+- [KC32: A power loss erased the end of workers' audit logs](KC32-unsynchronized-audit-log.md)
+- [KC33: A message above 256 MiB gave a broken pipe instead of 08P01](KC33-oversized-message-breaks-pipe.md)
+- [KQ2: nullif lost the precision of its left operand](KQ2-nullif-precision.md)
+- [KQ3: Time literals in definitions from before 0.3.0 follow the reader (open)](KQ3-unbound-literals-of-old-views.md)
+- [KQ4: Copies of text that 0.1.0 shifted are not detected (open)](KQ4-copies-of-shifted-text.md)
+- [KQ5: CASE does not guard every subquery (partly open)](KQ5-unguarded-subqueries.md)
+- [KQ7: A percentile returns any one of equal intervals (not a bug)](KQ7-percentile-of-equal-intervals.md)
+- [KQ8: a sort by a constant read every row before its limit](KQ8-constant-sort-key.md)
+- [KQ10: A pass over one large expression could not be canceled](KQ10-uncancelable-expression-pass.md)
+- [KQ12: A subquery fails for rows that no outer row matches (partly open)](KQ12-errors-in-unmatched-rows.md)
+- [KQ13: Aggregates, quotients and volatile values saw padded numerics](KQ13-padded-scales.md)
+- [KQ14: A view's shown definition gained an added column](KQ14-shown-view-gains-column.md)
+- [KQ15: mode() of a bpchar lost its padding](KQ15-mode-drops-padding.md)
+- [KQ16: Large string_agg results and recursive UNIONs cannot spill (not a bug)](KQ16-aggregates-that-cannot-spill.md)
+- [KQ18: The last digits of floats depend on order and platform (not a bug)](KQ18-floating-point-last-digits.md)
+- [KQ19: CREATE TABLE AS can choose other type modifiers than PostgreSQL](KQ19-create-table-as-modifiers.md)
+- [KQ20: Two deliberate differences were missing from the manual](KQ20-unlisted-definition-differences.md)
+- [KQ21: Equal window and set-returning calls shared their volatile arguments](KQ21-merged-volatile-calls.md)
+- [KQ22: A view's regclass literal was resolved for each reader (partly open)](KQ22-regclass-literal-of-view.md)
+- [KS2: a forced recovery from a manager that was down for over 24 hours lacked files](KS2-recovery-from-long-absent-manager.md)
+- [KS4: a file that no replica has stopped the repair of healthy tables](KS4-lost-file-stops-repair.md)
+- [KS6: A full restore exceeded the limit of a commit record](KS6-restore-exceeds-commit-limit.md)
+- [KS7: VACUUM waited without end for a rewrite that always failed](KS7-vacuum-waits-without-end.md)
+- [KS8: some total rows loaded as data](KS8-total-rows-load-as-data.md)
+- [KS11: changing the managers needs a forced recovery](KS11-changing-the-managers.md)
+- [KS15: Deleted segments stayed in the segment log](KS15-erased-rows-in-segment-log.md)
+- [KS17: the container image was never built, and the systemd unit never started](KS17-unverified-container-and-unit.md)
+- [KS18: A FunctionCall message ended the connection](KS18-function-call-ends-connection.md)
+- [TA1: Queued queries of a large view exhausted a coordinator's heap](TA1-queued-analyses-fill-heap.md)
+- [TA2: Queued tickets failed when their coordinator stopped](TA2-plan-timeout-of-busy-adopter.md)
+- [TA3: Long queued statements failed at a handover](TA3-long-tickets-fail-at-handover.md)
+- [TA4: A failed adoption leaked its team's statement memory](TA4-failed-adoption-leaks-memory.md)
+- [TA5: One commit ended the managers](TA5-large-commit-ends-managers.md)
+- [TB1: an analyst's ticket list ended at 99 without Next](TB1-console-page-ends-early.md)
+- [TB2: a cancelled ticket stayed running in the list of all tickets](TB2-console-search-stays-stale.md)
+- [TB3: with Live off, a paused team still showed as not paused](TB3-console-pause-not-shown.md)
+- [TB4: a transaction's idle time showed as its ticket's wait](TB4-console-idle-time-as-wait.md)
+- [TB5: the link to a superuser's blocking ticket was dead](TB5-console-dead-blocker-link.md)
+- [TB6: two messages of the console named a wrong cause](TB6-console-wrong-causes.md)
+- [TC1: DISCARD TEMP committed the open transaction](TC1-discard-temp-commits.md)
+- [TC2: Values were returned under the wrong column names](TC2-stale-column-names.md)
+- [TC3: a change of a user undoes confirmed revocations](TC3-user-change-undoes-revocation.md)
+- [TC4: a partition directory with a text value crashed the loader](TC4-partition-load-crashes.md)
+- [TC5: the codes 1.1 and 1.10 became one number](TC5-load-merges-codes.md)
+- [TC6: the loader misread 24-Jan-31 and UTC+02:00](TC6-load-misreads-dates.md)
+- [TC7: a padded footer and a line of dashes loaded as rows](TC7-load-keeps-report-rows.md)
+- [TC8: a new team reads a dropped team's results](TC8-new-team-reads-dropped-results.md)
+- [TC9: Transaction modes, custom settings and scripts differed from PostgreSQL](TC9-transaction-modes-and-scripts.md)
+- [TC10: --decimal-mark changed a Parquet list of doubles](TC10-parquet-list-times-1000.md)
+- [TD1: a snapshot regains a revoked privilege](TD1-snapshot-regains-privilege.md)
+- [TD2: renaming a view undoes a confirmed replacement](TD2-view-rename-undoes-replacement.md)
+- [TD3: a commit changes a later object of the same name](TD3-commit-changes-later-object.md)
+- [TD4: a view that is created during a rebuild returns another column](TD4-view-reads-other-column.md)
+- [TE1: A type change exposed its interim column](TE1-interim-column-in-whole-row.md)
+- [TE2: USING DEFAULT overwrote a column](TE2-using-default.md)
+- [TH1: An HTTP result mixed the pages of two attempts](TH1-result-of-two-attempts.md)
+- [TH2: a leader that no coordinator could reach was not replaced](TH2-unreachable-leader.md)
+- [TK1: a cached join table had times of another session's zone](TK1-join-cache-time-zone.md)
+- [TK2: The last digit of a float differed from PostgreSQL's](TK2-float-digits.md)
+- [TL1: the loader refused every doubled quote](TL1-doubled-quotes.md)
+- [TO1: One damaged segment left a backup without a manifest](TO1-backup-without-manifest.md)
+- [TO2: a rolling restart failed an open write](TO2-restart-fails-open-write.md)
+- [TO3: A restore kept a storage limit that the backup did not have](TO3-restore-keeps-storage-limit.md)
+- [TO4: A backup started over without limit beside steady writes](TO4-backup-never-finishes.md)
+- [TO5: workers deleted the only copies of a table after a forced recovery](TO5-recovery-deletes-moved-shards.md)
+- [TO6: One row above 64 MiB failed a whole restore](TO6-wide-row-blocks-restore.md)
+- [TO7: on two hosts, one stopped worker failed every write for 60 s](TO7-second-host-repair.md)
+- [TQ1: a cached join table kept an earlier query's condition](TQ1-join-cache-range-index.md)
+- [TQ2: a filter on a full join's merged key lost or added rows](TQ2-full-join-merged-key.md)
+- [TQ3: a join on a constant column of a joined subquery tested every pair](TQ3-constant-key-nested-loop.md)
+- [TQ4: Three differences were missing from the manual](TQ4-unlisted-differences.md)
+- [TS1: workers became drained with the only copies of a replicated table](TS1-drained-with-only-copy.md)
+- [TS2: a drained worker counted as the second copy of a write](TS2-drained-worker-counts-as-copy.md)
+- [TS3: a gzip file that was cut in a later member's header loaded in part](TS3-truncated-gzip-loads.md)
+- [TS4: two spellings of a column's name made two columns](TS4-load-splits-one-column.md)
+- [TS6: An HTTP write with a used request id never ran](TS6-http-request-id-with-other-sql.md)
+- [TS7: CREATE VIEW and DROP COLUMN both commit](TS7-view-and-drop-column.md)
+- [TS9: Conflicts used up the attempts of an HTTP write](TS9-conflicts-use-up-attempts.md)
+- [TS10: managers from old copies of their disks served the old state](TS10-manager-from-old-copy.md)
+- [TS11: a lone manager lost the damaged end of its log without a message](TS11-damaged-log-tail.md)
+- [TS12: a leader that no worker could reach marked all of them dead](TS12-leader-cut-from-workers.md)
+- [TS13: files that only a snapshot needs are not repaired or moved (open)](TS13-snapshot-files-not-copied.md)
+- [TW1: VACUUM returned while an erased row was still stored](TW1-vacuum-and-queued-merge.md)
+- [TW2: TRUNCATE after a split read discarded a confirmed write](TW2-split-read-version.md)
+- [TW3: an idle transaction stopped a drain without limit](TW3-idle-write-stops-drain.md)
+- [TW4: one full disk stopped the repair of other replicas](TW4-full-disk-stops-repair.md)
+- [TW5: a snapshot kept the old placement](TW5-snapshot-keeps-placement.md)
+- [TW6: Concurrent MERGEs inserted one key twice](TW6-merge-keys.md)
+- [TW7: The repeat of an open request read its write twice, or failed](TW7-repeat-of-open-request.md)
+- [TW8: Some first uses of a table did not start its guard](TW8-first-use-without-ticket.md)
+- [TW9: a worker did not repair a removed `segments` directory](TW9-removed-segment-directory.md)
+- [TX1: an unreadable sector of a segment ended the worker](TX1-bad-sector-ends-worker.md)
+- [TX2: an unreadable sector kept a node from starting](TX2-bad-sector-prevents-start.md)
+- [TX3: files that fastparquet wrote were refused](TX3-fastparquet-files-refused.md)
+- [TX4: a whole Parquet float lost its last digits](TX4-parquet-float-to-integer-rounds.md)
+- [TX5 (also TS5): --time-zone shifted a list of INT96 timestamps](TX5-parquet-int96-list-shifted.md)
+- [TX6: a pandas range index loaded as NULL, and a period as its ordinal](TX6-parquet-pandas-metadata-ignored.md)
+- [UH1: A queued write read a view's old definition with new data](UH1-queued-write-with-old-view.md)
+- [UH2: A retry got the failed run's result, and truncated unseen rows](UH2-retry-with-retained-read.md)
+- [UH3: A queued HTTP schema change failed if its table had changed](UH3-queued-http-schema-change.md)
+- [UH4: An HTTP query read a newer view with its grant's older data](UH4-http-query-with-newer-view.md)
+- [UH5: An exact repeat got 23505 if a parameter type had been inferred](UH5-repeat-with-inferred-parameters.md)
+- [UH6: CREATE TABLE AS stored values under other columns' names](UH6-create-table-as-column-order.md)
+- [UH7: a write hung after a connection between workers closed on one side](UH7-write-hangs-after-one-sided-close.md)
+- [UH8: After a repeat, a temporary table's name meant a permanent table](UH8-repeat-skips-temporary-table.md)
+- [UH9: A read got the retained result of one with other settings](UH9-retained-read-with-other-settings.md)
+- [UL1: the manual's 1.2E+3 was refused for an integer column](UL1-exponent-refused-for-bigint.md)
+- [UO1: A large catalog could not be backed up](UO1-large-catalog-backup.md)
+- [UO2: a forced recovery applied a commit whose files were deleted](UO2-recovery-applies-aborted-commit.md)
+- [UO3: two forced recoveries from one generation assigned the same write ids](UO3-second-recovery-reuses-write-ids.md)
+- [UO4: after an upgrade, a view on a system table returned values under other names](UO4-system-view-columns-shift.md)
+- [UO5: cluster start-node on a copied directory ran the original's data](UO5-copied-directory-runs-original.md)
+- [UO6: the loss of one of two hosts blocks writes until `DROP NODE`](UO6-lost-host-blocks-writes.md)
+- [UO7: restore --table accepts a dropped owner](UO7-restore-table-without-owner.md)
+- [UO8: A backup could not be restored onto workers with fewer threads](UO8-restore-onto-smaller-workers.md)
+- [UQ1: after a canceled FETCH, a cursor skipped rows and ended normally](UQ1-cursor-skips-rows.md)
+- [UQ2: A statement was parsed against a catalog older than a confirmed change](UQ2-parse-with-stale-catalog.md)
+- [UQ3: A constant key of ROLLUP replaced every equal constant](UQ3-constant-grouping-key.md)
+- [UQ4: Four differences gave a wrong value without an error](UQ4-unlisted-wrong-values.md)
+- [VA1: a commit changes a later schema with the same name and owner](VA1-later-schema-of-same-owner.md)
+- [VA2: a snapshot ignores USAGE on the schema to which its table has moved](VA2-snapshot-of-moved-table.md)
+- [VA3: ADD COLUMN conflicts with CREATE VIEW](VA3-add-column-conflicts-with-view.md)
+- [VB1: A retry with two request ids still got an earlier result](VB1-retry-with-two-retained-reads.md)
+- [VB2: Concurrent HTTP schema changes failed with 40001](VB2-concurrent-http-schema-changes.md)
+- [VB3: The first use of an HTTP request id got 409, but committed](VB3-unpaired-surrogate-in-submission.md)
+- [VC1: A ticket whose plan was discarded ran after later tickets](VC1-discarded-plan-reorders-tickets.md)
+- [VC2: A granted statement waited for another team's analysis memory](VC2-granted-statement-waits-for-other-team.md)
+- [VC3: Forced recovery of each of three equal logs made the replicas differ](VC3-recovery-of-each-manager-diverges.md)
+- [VD1: Bitwise NOT failed on a filtering view](VD1-bitwise-not-on-a-view.md)
+- [VD2: `Item 1.1` and `Item 11` became one column](VD2-numbered-columns-merged.md)
+- [VD3: one `19.10` made a large column of prices text](VD3-price-column-becomes-text.md)
+- [VD4: ordinary pandas files were refused](VD4-ordinary-pandas-files-refused.md)
+- [VD5: one column of dates was read in two orders](VD5-two-date-orders-in-one-column.md)
+- [VD6: The protection of subqueries from errors made them quadratic](VD6-guards-make-subqueries-quadratic.md)
+- [VD7: A sorted literal did not match its key of ROLLUP](VD7-sorted-literal-as-rollup-key.md)
+- [VD8: a small file's last row was taken for a total](VD8-data-row-taken-for-total.md)
+- [VD9: the double 1e23 was refused for a `real` column](VD9-large-double-refused-for-real.md)
+- [VD10: an identifier that a spreadsheet had rounded loaded as an integer](VD10-rounded-identifier-loads.md)
+- [VD11: a damaged Parquet footer lost the last column](VD11-damaged-footer-loses-column.md)
+- [VE1: a stopping worker did not wait for a write of the last second](VE1-stop-misses-recent-write.md)
+- [VE4: The rows of a restore stayed after its coordinator was lost](VE4-lost-restore-keeps-rows.md)
+- [VE5: In a view, `*` included the system columns of a catalog table](VE5-view-star-includes-system-column.md)
+- [VE6: A log record that was damaged at a worker's start was never erased](VE6-damaged-record-never-erased.md)
+- [VE7: VACUUM waited without end while a shard had one live replica](VE7-vacuum-with-one-replica.md)
+- [VF1: An exact repeat got 23505 for a permanent view](VF1-repeat-refused-for-permanent-view.md)
+- [VF2: After a repeat, a DELETE emptied a permanent table instead of a temporary one](VF2-repeat-skips-rename-of-earlier-table.md)
+- [VF3: A MERGE of 23 text columns gets 53200 on workers with 32 MB](VF3-wide-merge-on-small-workers.md)
+- [VF4: A team waited for analysis memory within its own share](VF4-team-waits-within-its-share.md)
+- [VG1: A repeat missed a hidden table on a later search path](VG1-repeat-changes-search-path.md)
+- [VG2: After a repeat, an INSERT went to a temporary table that should have been dropped](VG2-repeat-keeps-temporary-table.md)
+- [VG3: After 08007, a session did not notice the loss of its temporary schema](VG3-unknown-outcome-of-temporary-schema.md)
+- [VG4: The codes 250.1 and 250.10 became one number again](VG4-sparse-codes-become-numbers.md)
+- [VG5: A second report's title of two cells loaded as a row](VG5-title-of-two-cells-loads.md)
+- [VG6: Cancelling the repeat of an adopted read did not stop it](VG6-cancelled-repeat-keeps-running.md)
+- [VH1: DROP NODE bypassed a drain's wait for an absent manager](VH1-drop-node-skips-wait-for-manager.md)
+- [VH2: A stopping worker missed an open write while the leader was paused](VH2-stop-during-paused-leader.md)
+- [VI4: Ordinary date conditions on a view timed out](VI4-date-conditions-stay-above-views.md)
+- [VJ1: A later query of a snapshot got a retained result](VJ1-later-read-of-snapshot-retained.md)
+- [VJ2: `SET LOCAL search_path` defeated the check of skipped temporary tables](VJ2-local-search-path-hides-skipped-table.md)
+- [VJ3: A split read joined old rows with a new catalog](VJ3-splits-with-newer-catalog.md)
+- [VJ4: A queued DELETE read gangway.shards as of its submission](VJ4-queued-statement-reads-old-system-tables.md)
+- [VJ5: A repeat that is cancelled before a lease expires leaves its ticket running (not a bug)](VJ5-repeat-cancelled-before-expiry.md)
+- [VR1: Repeated DROP COLUMN stopped a table's compaction](VR1-repeated-marks-stop-compaction.md)
+- [WH1: a queued statement joined old catalog tables with new rows](WH1-queued-statement-reads-old-catalog-tables.md)
+- [WH2: an UPDATE of a table that was replaced in the queue conflicted with every write](WH2-update-of-replaced-table-conflicts.md)
+- [WH3: A guard required a definition that was rolled back](WH3-guard-with-uncommitted-version.md)
+- [WH4: A repeat read a write twice if `set_config` set its id after it](WH4-set-config-repeat-reads-twice.md)
+- [WH5: Three exact repeats failed on every retry](WH5-exact-repeats-fail.md)
+- [WH6: An adopted prepared read parsed its literals again](WH6-adopted-read-parses-literals-again.md)
+- [WH7: A lagging coordinator refused an `INSERT`, and explained a dropped table](WH7-lagging-insert-and-explain.md)
+- [WH8: A retry mixed a retained result with a new snapshot](WH8-retained-read-in-new-snapshot.md)
+- [WH9: A write with another kind of parameter counted as a repeat](WH9-parameter-kinds-not-compared.md)
+- [WL1: The manual implied that a request id outlives a rollback](WL1-request-id-after-rollback.md)
+- [WL2: A MERGE commits beside an UPDATE to its key (not a bug)](WL2-merge-beside-update.md)
+- [WL3: A failed HTTP ticket hid a later commit of its request id](WL3-failed-ticket-hides-commit.md)
+- [WL4: HTTP ignores a user's default settings (not a bug)](WL4-http-and-user-defaults.md)
+- [WL5: The loader confused columns that differ in a symbol, and dropped an index](WL5-load-ignores-unit-symbols.md)
+- [WL6: A subquery read a key expression instead of the key column](WL6-subquery-reads-key-expression.md)
+- [WL7: A whole row of a catalog table had its system columns](WL7-whole-row-has-system-columns.md)
+- [WL8: An aggregate with DISTINCT could not be ordered by its subquery](WL8-distinct-aggregate-ordered-by-subquery.md)
+- [WL9: Under CASE, a join key that parses text needs a nested loop (open)](WL9-guard-hides-parsed-join-key.md)
+- [WO1 (also VE3): A restore reported success with empty tables](WO1-restore-publishes-empty-tables.md)
+- [WO2: the loader dropped a named zone, and a time without colons](WO2-zone-and-time-dropped.md)
+- [WO3: the loader took a wrapped header for a title, and a repeated title for a row](WO3-titles-and-rows-confused.md)
+- [WO4: SIGTERM to a coordinator failed its restore](WO4-stopping-coordinator-fails-restore.md)
+- [WO5: a drain omitted the files that only an absent manager's log lists](WO5-drain-omits-files-of-absent-manager.md)
+- [WO6: A DELETE on a lost temporary table emptied the permanent one](WO6-lost-temporary-schema.md)
+- [WO7: The repeat of a long HTTP write of 0.2.0 got 409](WO7-repeat-of-long-statement-after-upgrade.md)
+- [WQ1: A domain applied the outer condition to rows that a rank removes](WQ1-domain-filters-removed-rows.md)
+- [WQ2: A group key with a subquery was not recognized when repeated](WQ2-repeated-subquery-key.md)
+- [WQ3: Errors from rows that the query excludes (partly open)](WQ3-errors-from-excluded-rows.md)
+- [WQ4: A script without `BEGIN` could not declare a cursor](WQ4-cursor-in-script.md)
+- [WQ4: Subqueries as constant arguments, and two number templates (partly open)](WQ4-subquery-arguments-and-templates.md)
