@@ -121,6 +121,8 @@ class JoinRewriteTest {
         WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT CASE WHEN n > lane_id THEN (SELECT max(-delay) FROM events) END FROM r, shipments) TABLE r | 2
         SELECT (SELECT sum(delay + 1) FROM events WHERE trip_id = s.shipment_id % 7) FROM shipments s | 2
         SELECT CASE WHEN ship_day > 0 THEN nullif(lane_id, 1) IN (SELECT trip_id FROM events WHERE delay * 2 > 9) END FROM shipments | 2
+        SELECT (SELECT sum(delay + 1) FROM events WHERE trip_id = a.customer_id AND delay = b.customer_id) FROM customers a, customers b, shipments s WHERE s.customer_id = a.customer_id AND lane_id = b.customer_id | 4
+        SELECT CASE WHEN a.name > b.name THEN (SELECT max(delay + 1) FROM events) END FROM customers a, customers b, shipments s WHERE s.customer_id = a.customer_id AND lane_id = b.customer_id | 4
         """)
     void joinsNoDomainOfQuadraticCost(String sql, int expectedScanCount) {
         assertThat(findNodes(sql, TableScan.class)).hasSize(expectedScanCount);

@@ -42,6 +42,9 @@ class ViewSecurityTest extends ClientTestBase {
                 "SELECT DISTINCT * FROM finance.pay p WHERE " + IS_VISIBLE + " UNION ALL SELECT 3, '8'",
                 "SELECT id, note FROM finance.pay GROUP BY id, note HAVING min(id) > 1",
                 "SELECT * FROM finance.pay EXCEPT SELECT * FROM finance.pay WHERE id = 1",
+                "SELECT * FROM finance.pay WHERE id > 1 + random() / 2",
+                "SELECT * FROM finance.pay p WHERE clock_timestamp() > '2000-01-01' AND " + IS_VISIBLE,
+                "SELECT * FROM finance.pay ORDER BY id DESC, random() LIMIT 1",
                 "SELECT p.* FROM finance.pay p, generate_series(2, p.id)",
                 "SELECT generate_series(2, id) AS id, note FROM finance.pay"
             })

@@ -40,7 +40,7 @@ public final class DomainSources {
 
     /**
      * Like {@link #findSource}, for a domain that only prevents errors. Returns null if the source would have to be
-     * materialized, would run for each outer row or iteration, may be unbounded, or could fail for a row that the outer query
+     * materialized, would run for each outer row or iteration, may be larger than its tables, or could fail for a row that the outer query
      * removes.
      */
     public static @Nullable QueryNode findSafeSource(QueryNode outer, BitSet columnIds) {
@@ -52,12 +52,20 @@ public final class DomainSources {
         boolean isSafe = nodes.size() <= MAX_SAFE_NODE_COUNT
                 && Repeatability.isRepeatable(source)
                 && QueryNodes.getFreeIds(source).isEmpty()
-                && nodes.stream().noneMatch(node -> node instanceof WorkTable || node instanceof Generate)
+                && nodes.stream().noneMatch(DomainSources::canMultiplyRows)
                 && nodes.stream()
                         .filter(node -> !(node instanceof Filter && isFilteredScan))
                         .flatMap(node -> QueryNodes.getExpressions(node).stream())
                         .noneMatch(Predicates::canRejectRow);
         return isSafe ? source : null;
+    }
+
+    /** A source may omit the tables and conditions that connect or restrict the inputs of a join. */
+    private static boolean canMultiplyRows(QueryNode node) {
+        return node instanceof WorkTable
+                || node instanceof Generate
+                || (node instanceof Join join
+                        && QueryNodes.getInputs(join).stream().noneMatch(DependentJoins::hasOneRow));
     }
 
     static QueryNode findSource(QueryNode outer, BitSet columnIds) {
@@ -100,8 +108,13 @@ public final class DomainSources {
                         required.definitions());
             }
             case Join join -> reduceJoin(join, ids, isExact);
+            // A limit may be a view's barrier. It is omitted only above a volatile function that needs decorrelation.
             case Sort sort ->
-                sort.isLimited() && !QueryNodes.isVolatile(sort) ? sort : reduceNode(sort.input(), ids, isExact);
+                sort.isLimited()
+                                && (!QueryNodes.isVolatile(sort)
+                                        || QueryNodes.getFreeIds(sort).isEmpty())
+                        ? sort
+                        : reduceNode(sort.input(), ids, isExact);
             case Window _, Generate _, Expand _, Mark _ ->
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
