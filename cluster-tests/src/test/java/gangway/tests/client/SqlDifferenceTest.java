@@ -81,6 +81,13 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "VI2: CASE changes a key's nested subquery", withExceptions = AssertionError.class)
+    void recognizesAKeyWithANestedSubqueryUnderCase() {
+        String key = "(SELECT max(quantity) + (SELECT count(*) + 1 FROM lines) FROM lines l WHERE l.id = o.id)";
+        assertSucceeds("SELECT CASE WHEN grouping(%s) = 0 THEN 1 END FROM orders o GROUP BY %s".formatted(key, key));
+    }
+
+    @Test
     @ExpectedToFail(value = "KQ12: a subquery's filter runs for unmatched rows", withExceptions = AssertionError.class)
     void subqueryDoesNotFilterRowsThatNoOuterRowMatches() {
         assertSucceeds(

@@ -97,6 +97,14 @@ final class SubqueryAnalyzer {
         if (scope.clause() == Clause.DEFAULT) {
             throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
         }
+        if (query.body() instanceof Query inner
+                && query.commonTables().isEmpty()
+                && query.orderBy().isEmpty()
+                && query.offset() == null
+                && query.limit() == null) {
+            // Redundant parentheses would add a Sort, with which the subquery matches no group key.
+            return context.analyzeNested(() -> analyzeQuery(inner));
+        }
         return new QueryAnalyzer(context).analyzeTypedQuery(query, scope);
     }
 
@@ -122,11 +130,16 @@ final class SubqueryAnalyzer {
             // The select list moves into the CASE branch, so that it cannot fail for a row that selects another branch.
             Map<ColumnReference, Expression> definitions =
                     extend.definitions().stream().collect(Collectors.toMap(Definition::column, Definition::value));
-            return registerResults(
+            List<Expression> results = registerResults(
                     extend.input(),
                     values.stream()
                             .map(value -> QueryNodes.substituteColumns(value, definitions))
                             .toList());
+            for (int index = 0; index < values.size(); index++) {
+                context.equivalence.addInlinedResult(
+                        results.get(index), query, context.allocator.defineColumn(values.get(index)));
+            }
+            return results;
         }
         return registerResults(query, values);
     }

@@ -20,11 +20,20 @@ final class SubqueryEquivalence {
     /** The subqueries as they were written, without guards. */
     private final Map<ColumnReference, Subquery> subqueriesByResult = new HashMap<>();
 
+    private final Map<Expression, ColumnReference> resultsByInlinedValue = new HashMap<>();
     private final Map<ColumnReference, ColumnReference> canonicalColumns = new HashMap<>();
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
 
     void addSubquery(ColumnReference result, Subquery subquery) {
         subqueriesByResult.put(result, subquery);
+    }
+
+    /** Records that {@code inlinedValue} computes {@code result} of {@code query} in the outer query. */
+    void addInlinedResult(Expression inlinedValue, QueryNode query, Definition<Expression> result) {
+        if (!Expressions.getColumnIndexes(inlinedValue).isEmpty()) {
+            resultsByInlinedValue.put(inlinedValue, result.column());
+            addSubquery(result.column(), new Subquery.SingleRow(new QueryNode.Extend(query, List.of(result))));
+        }
     }
 
     /** Returns the first of {@code candidates} that repeats {@code value}, or {@code value} if there is none or it is one itself. */
@@ -34,11 +43,17 @@ final class SubqueryEquivalence {
                 || candidates.contains(value)) {
             return value;
         }
-        Expression canonical = renameColumns(value, Map.of());
+        Expression canonical = renameColumns(restoreResults(value), Map.of());
         return candidates.stream()
-                .filter(candidate -> renameColumns(candidate, Map.of()).equals(canonical))
+                .filter(candidate ->
+                        renameColumns(restoreResults(candidate), Map.of()).equals(canonical))
                 .findFirst()
                 .orElse(value);
+    }
+
+    private Expression restoreResults(Expression value) {
+        ColumnReference result = resultsByInlinedValue.get(value);
+        return result != null ? result : Expressions.mapChildren(value, this::restoreResults);
     }
 
     private Expression renameColumns(Expression value, Map<ColumnReference, ColumnReference> localColumns) {
