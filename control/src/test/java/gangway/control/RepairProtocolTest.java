@@ -178,6 +178,22 @@ final class RepairProtocolTest {
         assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 1);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "VE2: a commit does not count a restarted worker that has kept its files",
+            withExceptions = AssertionError.class)
+    void commitsAWriteAfterTheOnlyWorkerOfTheSecondHostHasRestarted() {
+        startCluster("a", "a", "b");
+        long writeId = openWrite();
+        CatalogChange write = storeFiles(TABLE_ID, writeId, false);
+        StorageWorker restartedWorker = new StorageWorker(fixture, "worker-2", "b");
+        restartedWorker.files.addAll(getWorker(2).files);
+        fixture.storageWorkers.put("worker-2", restartedWorker);
+        fixture.advanceTime(3_000);
+
+        commitWrite(write, writeId);
+    }
+
     private void startCluster(String... hosts) {
         startWorkers(hosts);
         coordinator = fixture.startCoordinator("coordinator");

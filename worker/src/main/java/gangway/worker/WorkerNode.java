@@ -1,5 +1,6 @@
 package gangway.worker;
 
+import com.google.common.base.Stopwatch;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
@@ -146,9 +147,11 @@ public final class WorkerNode implements AutoCloseable {
     public void close() throws IOException {
         queries.announceStop();
         warmUp.close();
-        if (stopTimeout.isPositive()) {
-            PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD) && !queries.hasOpenWrite(), stopTimeout);
-        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        waitUntilIdle(stopTimeout);
+        // Asks for the writes that began during the first wait.
+        queries.announceStop();
+        waitUntilIdle(stopTimeout.minus(stopwatch.elapsed()));
         registrationMonitor.close();
         timer.close();
         endpoint.close();
@@ -159,6 +162,12 @@ public final class WorkerNode implements AutoCloseable {
         transfer.close();
         store.close();
         threads.close();
+    }
+
+    private void waitUntilIdle(Duration timeout) {
+        if (timeout.isPositive()) {
+            PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD) && !queries.hasOpenWrite(), timeout);
+        }
     }
 
     private void requestReconciliation(long tableId) {

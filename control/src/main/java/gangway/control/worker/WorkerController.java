@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerController {
     private static final long SYNC_INTERVAL_MILLIS = 3_000;
 
+    /** Covers one regular heartbeat, so that a steady stream of short writes does not prolong a planned stop. */
+    private static final long STOP_CHECK_VALIDITY_MILLIS = Timeouts.HEARTBEAT_INTERVAL_MILLIS * 3 / 2;
+
     private static final long URGENT_HEARTBEAT_INTERVAL_MILLIS = 200;
     private static final SqlError CANCELLED =
             new SqlError(SqlState.QUERY_CANCELED, "the coordinator cancelled the query");
@@ -43,6 +46,8 @@ public final class WorkerController {
     private long requestedFence;
     private long oldestOpenWriteId = Long.MAX_VALUE;
     private long repliedAtMillis;
+    private boolean isStopping;
+    private long stopStartMillis;
     private long stopStateIndex;
     private int pendingStopReplyCount;
 
@@ -165,16 +170,15 @@ public final class WorkerController {
 
     /** Starts a planned stop, by asking the managers which writes are open. */
     public List<WorkerEffect> startStop(long nowMillis) {
-        stopStateIndex = position.stateIndex();
-        // The first reply may answer an earlier heartbeat.
-        pendingStopReplyCount = 2;
-        sendHeartbeat(nowMillis);
+        isStopping = true;
+        startStopCheck(nowMillis);
         return drainEffects();
     }
 
     /**
-     * Returns whether a write from before {@link #startStop} may be open. Its commit would not count this worker after a
-     * restart. Returns false while the managers are silent, so that a worker can stop without them.
+     * Returns whether a write from before the latest check may be open. Its commit would not count this worker after a
+     * restart. {@link #startStop} starts a check, and so does the end of a wait longer than {@code STOP_CHECK_VALIDITY_MILLIS}.
+     * Returns false while the managers are silent, so that a worker can stop without them.
      */
     public boolean hasOpenWrite(long nowMillis) {
         return (pendingStopReplyCount > 0 || oldestOpenWriteId <= stopStateIndex)
@@ -188,6 +192,14 @@ public final class WorkerController {
     /** Returns how many starts the local limit check has refused. Any value above 0 is a defect. */
     public long getViolationCount() {
         return ledger.getViolationCount();
+    }
+
+    private void startStopCheck(long nowMillis) {
+        stopStartMillis = nowMillis;
+        stopStateIndex = position.stateIndex();
+        // The first reply may answer an earlier heartbeat.
+        pendingStopReplyCount = 2;
+        sendHeartbeat(nowMillis);
     }
 
     private void onHeartbeatReply(WorkerMessage.HeartbeatReply reply, long nowMillis) {
@@ -206,6 +218,10 @@ public final class WorkerController {
             if (--pendingStopReplyCount > 0) {
                 sendHeartbeat(nowMillis);
             }
+        } else if (isStopping
+                && oldestOpenWriteId > stopStateIndex
+                && nowMillis - stopStartMillis > STOP_CHECK_VALIDITY_MILLIS) {
+            startStopCheck(nowMillis);
         }
         if (reply.liveGrants() != null) {
             ledger.applyLiveGrants(reply.liveGrants());

@@ -81,10 +81,46 @@ final class WorkerControllerTest {
     }
 
     @Test
+    void stopWaitsForAWriteThatBeganDuringItsWait() {
+        startStopWithOpenWrite(11);
+        receiveOpenWrite(12, 11, 2_000);
+
+        for (long nowMillis = 3_000; nowMillis < 20_000; nowMillis += 500) {
+            receiveOpenWrite(13, 12, nowMillis);
+            assertThat(worker.hasOpenWrite(nowMillis)).isTrue();
+        }
+        for (int replyCount = 0; replyCount < 3; replyCount++) {
+            receiveOpenWrite(14, Long.MAX_VALUE, 20_000);
+        }
+        assertThat(worker.hasOpenWrite(20_000)).isFalse();
+    }
+
+    @Test
+    void stopEndsUnderASteadyStreamOfShortWrites() {
+        startStopWithOpenWrite(11);
+        receiveOpenWrite(100, 99, 1_100);
+
+        assertThat(worker.hasOpenWrite(1_100)).isFalse();
+    }
+
+    @Test
     void countsStartAboveTeamLimitAsViolation() {
         worker.requestStart(createGrant(11, 10), 0, 0);
         assertRejected(createGrant(12, 10));
         assertThat(worker.getViolationCount()).isOne();
+    }
+
+    private void startStopWithOpenWrite(long writeId) {
+        worker.startStop(0);
+        receiveOpenWrite(writeId, writeId, 0);
+        receiveOpenWrite(writeId, writeId, 0);
+    }
+
+    private void receiveOpenWrite(long stateIndex, long oldestWriteId, long nowMillis) {
+        worker.onMessage(
+                new WorkerMessage.HeartbeatReply(
+                        BOOT_ID, 1, 0, REGISTRATION_INDEX, null, new HistoryPosition(0, stateIndex), oldestWriteId),
+                nowMillis);
     }
 
     private List<WorkerEffect> receiveLiveGrants(long stateIndex, long... grantIndexes) {
