@@ -1,4 +1,4 @@
-# KQ2: nullif lost the precision of its left operand
+# KQ2 (also KC30): nullif lost the precision of its left operand
 
 ## Found by
 

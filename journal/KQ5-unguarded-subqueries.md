@@ -1,4 +1,4 @@
-# KQ5: CASE does not guard every subquery (partly open)
+# KQ5 (also KC27): CASE does not guard every subquery (partly open)
 
 ## Found by
 

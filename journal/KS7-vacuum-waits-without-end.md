@@ -1,4 +1,4 @@
-# KS7: VACUUM waited without end for a rewrite that always failed
+# KS7 (also KC31): VACUUM waited without end for a rewrite that always failed
 
 ## Found by
 

@@ -152,10 +152,11 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KC29: Backfill lengthens the wait of full-width queries (not a bug)](KC29-backfill-delays-wide-queries.md)
 - [KC32: A power loss erased the end of workers' audit logs](KC32-unsynchronized-audit-log.md)
 - [KC33: A message above 256 MiB gave a broken pipe instead of 08P01](KC33-oversized-message-breaks-pipe.md)
-- [KQ2: nullif lost the precision of its left operand](KQ2-nullif-precision.md)
+- [KC34: Every user can read the total size of all tables (not a bug)](KC34-total-size-in-metrics.md)
+- [KQ2 (also KC30): nullif lost the precision of its left operand](KQ2-nullif-precision.md)
 - [KQ3: Time literals in definitions from before 0.3.0 follow the reader (open)](KQ3-unbound-literals-of-old-views.md)
 - [KQ4: Copies of text that 0.1.0 shifted are not detected (open)](KQ4-copies-of-shifted-text.md)
-- [KQ5: CASE does not guard every subquery (partly open)](KQ5-unguarded-subqueries.md)
+- [KQ5 (also KC27): CASE does not guard every subquery (partly open)](KQ5-unguarded-subqueries.md)
 - [KQ7: A percentile returns any one of equal intervals (not a bug)](KQ7-percentile-of-equal-intervals.md)
 - [KQ8: a sort by a constant read every row before its limit](KQ8-constant-sort-key.md)
 - [KQ10: A pass over one large expression could not be canceled](KQ10-uncancelable-expression-pass.md)
@@ -172,9 +173,10 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KS2: a forced recovery from a manager that was down for over 24 hours lacked files](KS2-recovery-from-long-absent-manager.md)
 - [KS4: a file that no replica has stopped the repair of healthy tables](KS4-lost-file-stops-repair.md)
 - [KS6: A full restore exceeded the limit of a commit record](KS6-restore-exceeds-commit-limit.md)
-- [KS7: VACUUM waited without end for a rewrite that always failed](KS7-vacuum-waits-without-end.md)
+- [KS7 (also KC31): VACUUM waited without end for a rewrite that always failed](KS7-vacuum-waits-without-end.md)
 - [KS8: some total rows loaded as data](KS8-total-rows-load-as-data.md)
 - [KS11: changing the managers needs a forced recovery](KS11-changing-the-managers.md)
+- [KS12: The login limit is per coordinator, user and address (not a bug)](KS12-scope-of-login-limit.md)
 - [KS15: Deleted segments stayed in the segment log](KS15-erased-rows-in-segment-log.md)
 - [KS17: the container image was never built, and the systemd unit never started](KS17-unverified-container-and-unit.md)
 - [KS18: A FunctionCall message ended the connection](KS18-function-call-ends-connection.md)
@@ -227,6 +229,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [TS4: two spellings of a column's name made two columns](TS4-load-splits-one-column.md)
 - [TS6: An HTTP write with a used request id never ran](TS6-http-request-id-with-other-sql.md)
 - [TS7: CREATE VIEW and DROP COLUMN both commit](TS7-view-and-drop-column.md)
+- [TS8 (also KS9): 24.000 in a comma-separated file is 24 (not a bug)](TS8-point-in-plain-csv.md)
 - [TS9: Conflicts used up the attempts of an HTTP write](TS9-conflicts-use-up-attempts.md)
 - [TS10: managers from old copies of their disks served the old state](TS10-manager-from-old-copy.md)
 - [TS11: a lone manager lost the damaged end of its log without a message](TS11-damaged-log-tail.md)
@@ -306,6 +309,9 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [VG6: Cancelling the repeat of an adopted read did not stop it](VG6-cancelled-repeat-keeps-running.md)
 - [VH1: DROP NODE bypassed a drain's wait for an absent manager](VH1-drop-node-skips-wait-for-manager.md)
 - [VH2: A stopping worker missed an open write while the leader was paused](VH2-stop-during-paused-leader.md)
+- [VI1: An error quoted a removed row of a view that calls a volatile function](VI1-subquery-reads-below-a-volatile-view.md)
+- [VI2: A group key with a subquery was not recognized under CASE or in parentheses (partly open)](VI2-group-key-under-case.md)
+- [VI3: The protection of a subquery's arithmetic read a cross product](VI3-domain-reads-a-cross-product.md)
 - [VI4: Ordinary date conditions on a view timed out](VI4-date-conditions-stay-above-views.md)
 - [VJ1: A later query of a snapshot got a retained result](VJ1-later-read-of-snapshot-retained.md)
 - [VJ2: `SET LOCAL search_path` defeated the check of skipped temporary tables](VJ2-local-search-path-hides-skipped-table.md)
