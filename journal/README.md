@@ -293,6 +293,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [VD10: an identifier that a spreadsheet had rounded loaded as an integer](VD10-rounded-identifier-loads.md)
 - [VD11: a damaged Parquet footer lost the last column](VD11-damaged-footer-loses-column.md)
 - [VE1: a stopping worker did not wait for a write of the last second](VE1-stop-misses-recent-write.md)
+- [VE2: a planned restart failed a write that began during the stop (partly open)](VE2-write-during-worker-stop.md)
 - [VE4: The rows of a restore stayed after its coordinator was lost](VE4-lost-restore-keeps-rows.md)
 - [VE5: In a view, `*` included the system columns of a catalog table](VE5-view-star-includes-system-column.md)
 - [VE6: A log record that was damaged at a worker's start was never erased](VE6-damaged-record-never-erased.md)
@@ -318,6 +319,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [VJ3: A split read joined old rows with a new catalog](VJ3-splits-with-newer-catalog.md)
 - [VJ4: A queued DELETE read gangway.shards as of its submission](VJ4-queued-statement-reads-old-system-tables.md)
 - [VJ5: A repeat that is cancelled before a lease expires leaves its ticket running (not a bug)](VJ5-repeat-cancelled-before-expiry.md)
+- [VK1: A statement sees its own ticket (not a bug)](VK1-statement-sees-own-ticket.md)
 - [VR1: Repeated DROP COLUMN stopped a table's compaction](VR1-repeated-marks-stop-compaction.md)
 - [WH1: a queued statement joined old catalog tables with new rows](WH1-queued-statement-reads-old-catalog-tables.md)
 - [WH2: an UPDATE of a table that was replaced in the queue conflicted with every write](WH2-update-of-replaced-table-conflicts.md)
