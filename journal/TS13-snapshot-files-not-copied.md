@@ -19,6 +19,14 @@ None yet. The replicated state would have to list the replaced files of each pin
 format. Two smaller changes were rejected: a drain that waits for pins lets an idle session stop it, and deferring compaction
 covers neither `TRUNCATE` nor `DROP`.
 
+One prototype avoided the format change. The managers kept each pin's catalog in memory, and each manifest had the worker copy
+the pinned files of changed tables from any live worker. It was discarded:
+
+- `repairsFilesThatOnlyASnapshotNeeds` passed, but `movesFilesThatOnlyASnapshotNeeds` still found no readable replica. No
+  catalog records the copies, so `SnapshotPlacement` cannot use them and a drain cannot wait for them.
+- `StorageProtocolTest.boundsChunksAndEventBatchesByTheSizeOfDeletedIds` failed. The cause was not determined.
+- The manifests had no size limit, and a manager that starts from a stored snapshot would lack the pinned catalogs.
+
 ## Test
 
 `RepairProtocolTest`: `repairsFilesThatOnlyASnapshotNeeds` and `movesFilesThatOnlyASnapshotNeeds` are expected to fail.
