@@ -27,6 +27,9 @@ A first version released a file when two replicas had it. It deleted third copie
 `StorageProtocolTest.findsTheFilesOfReplacedWorkersAfterAForcedRecovery` failed without the fix.
 `deletesObsoleteFilesOfTheRecoveryPoint` shows that space is still reclaimed.
 
+Since the fix of [WO5](WO5-drain-omits-files-of-absent-manager.md), a drain waits for the absent manager, so the original
+reproduction no longer gets past its first drain.
+
 ## Cost
 
 Heartbeats and manifests have new fields. A worker removes at most 512 files from before a recovery with each manifest.
