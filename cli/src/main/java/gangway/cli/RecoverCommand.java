@@ -41,10 +41,13 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Without it, the command only reports what may be lost.")
     private boolean acceptsDataLoss;
 
+@Option(names = "--whole-log", description = "Includes the entries that are omitted if the manager stopped while it caught up.")
+private boolean usesWholeLog;
+
     @Override
     public Integer call() throws IOException {
         try (Closeable _ = NodeCommand.lockDataDirectory(dataDirectory)) {
-            ForcedRecovery recovery = new ForcedRecovery(dataDirectory);
+            ForcedRecovery recovery = new ForcedRecovery(dataDirectory, usesWholeLog);
             System.out.println(recovery.describeLog());
             if (!acceptsDataLoss) {
                 System.out.println(CONSEQUENCES);

@@ -305,23 +305,6 @@ final class StorageProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "KC16: every replaced file is kept while a manager is down",
-            withExceptions = AssertionError.class)
-    void keepsAtMostOneOldCopyOfATableForAManagerThatIsDown() {
-        createTables(1);
-        int filesPerCopy = getWorker(0).files.size();
-        fixture.manager.setRecoveryPins(
-                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
-        for (int count = 0; count < 10; count++) {
-            writeTable(1, /* isCompaction= */ true);
-            fixture.advanceTime(10_000);
-        }
-
-        assertThat(getWorker(0).files).hasSizeLessThanOrEqualTo(2 * filesPerCopy);
-    }
-
-    @Test
     void keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates() {
         createTables(1);
         Set<FileId> expectedFiles = Set.copyOf(getWorker(0).files);

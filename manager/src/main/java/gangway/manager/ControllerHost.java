@@ -9,6 +9,7 @@ import gangway.control.protocol.RecoveryPins;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.ReplicationProgress;
+import gangway.manager.raft.StoredState;
 import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
@@ -34,11 +35,12 @@ final class ControllerHost implements RaftHost {
     private final DeferredSender replySender;
     private final PeerNetwork peers;
     private final LongSupplier clock;
+    private final int self;
 
     /** The term that this manager leads, until the controller has the state and is told; otherwise 0. */
     private long unreportedTerm;
 
-    ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
+    ControllerHost(String name, int self, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
         Executor backgroundExecutor = createExecutor("background", 1);
         manifestSender = new DeferredSender(endpoint, backgroundExecutor);
         replySender = new DeferredSender(endpoint, createExecutor("reply-sender", 2));
@@ -50,6 +52,7 @@ final class ControllerHost implements RaftHost {
         orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
         this.peers = peers;
         this.clock = clock;
+        this.self = self;
     }
 
     void onMessage(NodeAddress sender, ManagerMessage message) {
@@ -109,6 +112,16 @@ final class ControllerHost implements RaftHost {
     @Override
     public boolean isSnapshotRequired() {
         return applier.isSnapshotRequired();
+    }
+
+    @Override
+    public boolean isStateRecoverable() {
+        return !controller.getState().getAbsentManagers().containsKey(self);
+    }
+
+    @Override
+    public @Nullable StoredState findRecoverablePrefix(StoredState log) {
+        return RecoverableLog.findPrefix(log, self);
     }
 
     @Override

@@ -15,28 +15,48 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Forms a new manager group from the data directory of one stopped manager. */
 public final class ForcedRecovery {
+
+    private static final String MISSING_FILES_WARNING = """
+
+            Warning: this manager lost data and has not caught up since, so workers may have deleted files that its log lists.
+            Those tables would need a backup.""";
+
     private final Path directory;
     private final RaftFiles.Contents contents;
+
+    /** The part of the log whose files the workers have kept, or null if the directory has none. */
+    private final @Nullable StoredState recoverableLog;
+
+    private final StoredState selectedLog;
     private final ClusterStateMachine stateMachine;
     private String lastEntryTime = "unknown";
 
-    /** Replays the stored log, including entries that may not have been committed. Changes no existing file. */
-    public ForcedRecovery(Path directory) throws IOException {
+    /**
+     * Replays the stored log, including entries that may not have been committed. Changes no existing file.
+     *
+     * @param usesWholeLog whether to include the entries that list this manager as absent, whose files may have been deleted
+     */
+    public ForcedRecovery(Path directory, boolean usesWholeLog) throws IOException {
         this.directory = directory;
-        contents = new RaftFiles(directory, List.of()).readContents();
-        StoredState state = contents.state();
-        if (state.getLastPosition().index() == 0) {
+        RaftFiles files = new RaftFiles(directory, List.of());
+        contents = files.readContents();
+        if (contents.state().getLastPosition().index() == 0) {
             throw new StartupException("--data-directory " + directory + " has no usable manager log");
         }
+        Integer self = contents.self();
+        StoredState prefix = self == null ? contents.state() : RecoverableLog.findPrefix(contents.state(), self);
+        recoverableLog = prefix == null ? files.readRecoveryLog() : prefix;
+        selectedLog = usesWholeLog || recoverableLog == null ? contents.state() : recoverableLog;
         ManagerController controller = new ManagerController("recovery", _ -> {}, Runnable::run);
         LogApplier applier = new LogApplier(controller);
-        if (state.snapshot().position().index() > 0) {
-            applier.prepareRestore(state.snapshot().state()).run();
+        if (selectedLog.snapshot().position().index() > 0) {
+            applier.prepareRestore(selectedLog.snapshot().state()).run();
         }
-        for (RaftEntry entry : state.entries()) {
+        for (RaftEntry entry : selectedLog.entries()) {
             if (entry.payload().length > 0) {
                 applier.applyEntry(entry.payload(), 0);
                 lastEntryTime = Instant.ofEpochMilli(StateEncoding.readWallTimeMillis(entry.payload()))
@@ -53,9 +73,20 @@ public final class ForcedRecovery {
 
     /** Describes where the log ends, so that the operator can choose the most recent directory. */
     public String describeLog() {
-        LogPosition position = contents.state().getLastPosition();
-        return "The log ends at term %s, index %s (time: %s)."
+        LogPosition position = selectedLog.getLastPosition();
+        LogPosition lastPosition = contents.state().getLastPosition();
+        String description = "The log ends at term %s, index %s (time: %s)."
                 .formatted(position.term(), position.index(), lastEntryTime);
+        if (!position.equals(lastPosition)) {
+            description += """
+
+                    This manager stopped while it caught up after an absence. Its later entries, up to term %s, index %s, are
+                    omitted, because workers may have deleted their files. If you have compared a majority of the managers,
+                    and none of the others reaches that position, add --whole-log.""".formatted(lastPosition.term(), lastPosition.index());
+        }
+        return recoverableLog == null || selectedLog.hardState().diskStatus().isIncomplete()
+                ? description + MISSING_FILES_WARNING
+                : description;
     }
 
     /** Declares this log complete, and the only source for a group of {@code managers}. */
@@ -69,6 +100,7 @@ public final class ForcedRecovery {
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());
+            files.deleteRecoveryLog(position);
         }
     }
 }

@@ -79,7 +79,8 @@ public final class ManagerNode implements AutoCloseable {
 
     private synchronized void ensureReplicaOpen() throws IOException {
         if (openReplica == null) {
-            ControllerHost controller = new ControllerHost(config.name(), endpoint, peers, this::getTimeMillis);
+            ControllerHost controller =
+                    new ControllerHost(config.name(), group.self(), endpoint, peers, this::getTimeMillis);
             openReplica = ManagerReplica.open(config.dataDirectory(), group, controller, getTimeMillis());
         }
     }
@@ -222,7 +223,8 @@ public final class ManagerNode implements AutoCloseable {
                 .listCoordinatorAddresses()
                 .forEach(address -> endpoint.send(address, new ClusterStop(reason)));
         closeReplica();
-        try (RaftFiles files = new RaftFiles(config.dataDirectory(), ManagerGroup.formatMembers(group.addresses()))) {
+        try (RaftFiles files =
+                new RaftFiles(config.dataDirectory(), ManagerGroup.formatMembers(group.addresses()), group.self())) {
             files.markDamaged();
         } catch (IOException exception) {
             LOG.warn("Cannot mark the Raft log as damaged: {}", exception.toString());

@@ -27,7 +27,7 @@ record ManagerReplica(
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
             throws IOException {
         List<String> members = ManagerGroup.formatMembers(group.addresses());
-        RaftFiles files = new RaftFiles(directory, members);
+        RaftFiles files = new RaftFiles(directory, members, group.self());
         RaftFiles.Contents contents = files.readContents();
         if (!contents.members().isEmpty() && !contents.members().equals(members)) {
             throw new StartupException(

@@ -5,31 +5,33 @@ import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.RecoveryPins;
 import gangway.manager.raft.ReplicationProgress;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the {@link RecoveryPins}. A manager that is behind keeps the files of its log's end. It also keeps those
- * of the states through which it would catch up, but only for {@link #MAX_LAG_MILLIS}.
+ * Computes the {@link RecoveryPins}. They keep the files of each state that does not list a manager as absent, from the last
+ * such state that it has acknowledged. Those are the states that {@link RecoverableLog} can select.
  */
 final class RecoveryHorizon {
-    static final long MAX_LAG_MILLIS = 24 * 3_600_000;
-
-    /** Far longer than a manager can receive entries without acknowledging any, because a silent connection closes. */
     static final long ABSENCE_TIMEOUT_MILLIS = 10 * 60_000;
 
     private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
-    private record Sample(long logIndex, long stateIndex, long timeMillis) {}
+    /** The {@link AbsentManager#maxWriteId} that keeps every file. */
+    private static final long UNBOUNDED = Long.MAX_VALUE;
+
+    private record Sample(long logIndex, long stateIndex, Set<Integer> absentMembers) {}
 
     private final ManagerController controller;
 
-    /** Applied states that some manager's log lacks. */
+    /** The applied states since the last one that is older than {@link #ABSENCE_TIMEOUT_MILLIS}. */
     private final NavigableMap<Long, Sample> samplesByTime = new TreeMap<>();
 
-    private long replicatedStateIndex;
+    /** For each member, a state index at or after which a forced recovery from its log would start. */
+    private final Map<Integer, Long> recoveryIndexesByMember = new TreeMap<>();
 
     RecoveryHorizon(ManagerController controller) {
         this.controller = controller;
@@ -37,51 +39,70 @@ final class RecoveryHorizon {
 
     /** Returns the current pins, and has the controller log any change of the absent managers. */
     RecoveryPins updatePins(ReplicationProgress progress, long nowMillis) {
+        long stateIndex = controller.getState().getStateIndex();
+        Map<Integer, AbsentManager> absentManagers = controller.getState().getAbsentManagers();
         if (samplesByTime.isEmpty() || nowMillis - samplesByTime.lastKey() >= SAMPLE_INTERVAL_MILLIS) {
-            samplesByTime.put(
-                    nowMillis,
-                    new Sample(progress.appliedIndex(), controller.getState().getStateIndex(), nowMillis));
+            samplesByTime.put(nowMillis, new Sample(progress.appliedIndex(), stateIndex, absentManagers.keySet()));
         }
-        long replicatedIndex = Collections.min(progress.acknowledgedIndexes());
-        while (!samplesByTime.isEmpty() && samplesByTime.firstEntry().getValue().logIndex() <= replicatedIndex) {
-            replicatedStateIndex = samplesByTime.pollFirstEntry().getValue().stateIndex();
+        Long overdueMillis = samplesByTime.floorKey(nowMillis - ABSENCE_TIMEOUT_MILLIS);
+        if (overdueMillis != null) {
+            samplesByTime.headMap(overdueMillis).clear();
         }
-        Sample expired = findSample(nowMillis - MAX_LAG_MILLIS);
-        samplesByTime.headMap(expired.timeMillis()).clear();
+        Map<Integer, AbsentManager> nextManagers = new TreeMap<>(absentManagers);
+        for (int member = 0; member < progress.acknowledgedIndexes().size(); member++) {
+            long acknowledgedIndex = progress.acknowledgedIndexes().get(member);
+            recoveryIndexesByMember.merge(member, findRecoveryIndex(member, acknowledgedIndex), Math::max);
+            boolean isBehind =
+                    acknowledgedIndex < samplesByTime.firstEntry().getValue().logIndex();
+            if (!isBehind) {
+                nextManagers.computeIfPresent(member, (_, logged) -> advanceReturn(logged, acknowledgedIndex));
+            } else if (overdueMillis != null) {
+                nextManagers.compute(member, (_, logged) -> advanceAbsence(logged, acknowledgedIndex, stateIndex));
+            }
+        }
+        if (controller.isLeader()) {
+            controller.proposeAbsentManagers(nextManagers);
+        } else {
+            // A new leader has no acknowledgments yet, so the timeout starts with its term.
+            samplesByTime.clear();
+        }
+        return computePins(absentManagers);
+    }
 
-        Map<Integer, AbsentManager> absentManagers = findAbsentManagers(progress.acknowledgedIndexes(), nowMillis);
-        controller.proposeAbsentManagers(absentManagers);
+    private RecoveryPins computePins(Map<Integer, AbsentManager> absentManagers) {
         return new RecoveryPins(
-                replicatedStateIndex,
-                expired.stateIndex(),
+                Collections.min(recoveryIndexesByMember.values()),
+                recoveryIndexesByMember.entrySet().stream()
+                        .filter(entry -> !absentManagers.containsKey(entry.getKey()))
+                        .mapToLong(Map.Entry::getValue)
+                        .min()
+                        .orElse(0),
                 absentManagers.values().stream()
                         .mapToLong(AbsentManager::maxWriteId)
                         .max()
                         .orElse(0));
     }
 
-    /** A logged bound holds until the manager's log grows. The current state index always holds: write ids are earlier indexes. */
-    private Map<Integer, AbsentManager> findAbsentManagers(List<Long> acknowledgedIndexes, long nowMillis) {
-        long overdueIndex = findSample(nowMillis - ABSENCE_TIMEOUT_MILLIS).logIndex();
-        Map<Integer, AbsentManager> managersByMember = new TreeMap<>();
-        for (int member = 0; member < acknowledgedIndexes.size(); member++) {
-            long acknowledgedIndex = acknowledgedIndexes.get(member);
-            AbsentManager logged = controller.getState().getAbsentManagers().get(member);
-            if (logged != null && acknowledgedIndex <= logged.acknowledgedIndex()) {
-                managersByMember.put(member, logged);
-            } else if (acknowledgedIndex < overdueIndex) {
-                managersByMember.put(
-                        member,
-                        new AbsentManager(
-                                acknowledgedIndex, controller.getState().getStateIndex()));
+    private long findRecoveryIndex(int member, long acknowledgedIndex) {
+        for (Sample sample : samplesByTime.descendingMap().values()) {
+            if (sample.logIndex() <= acknowledgedIndex
+                    && !sample.absentMembers().contains(member)) {
+                return sample.stateIndex();
             }
         }
-        return managersByMember;
+        return 0;
     }
 
-    /** Returns the last sample up to {@code timeMillis}, or else that of an empty log. */
-    private Sample findSample(long timeMillis) {
-        Map.Entry<Long, Sample> entry = samplesByTime.floorEntry(timeMillis);
-        return entry == null ? new Sample(0, 0, timeMillis) : entry.getValue();
+    /** Write ids are earlier state indexes, so once the absence is committed, {@code stateIndex} bounds those before it. */
+    private static AbsentManager advanceAbsence(
+            @Nullable AbsentManager logged, long acknowledgedIndex, long stateIndex) {
+        return logged == null
+                ? new AbsentManager(acknowledgedIndex, UNBOUNDED)
+                : new AbsentManager(logged.acknowledgedIndex(), Math.min(logged.maxWriteId(), stateIndex));
+    }
+
+    /** The end of the absence may reach the manager's log and yet never commit, so the bound's removal commits first. */
+    private static @Nullable AbsentManager advanceReturn(AbsentManager logged, long acknowledgedIndex) {
+        return logged.maxWriteId() == UNBOUNDED ? null : new AbsentManager(acknowledgedIndex, UNBOUNDED);
     }
 }

@@ -1,14 +1,17 @@
 package gangway.manager;
 
 import static gangway.manager.RecoveryHorizon.ABSENCE_TIMEOUT_MILLIS;
-import static gangway.manager.RecoveryHorizon.MAX_LAG_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import gangway.control.manager.ManagerController;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.RecoveryPins;
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.RaftEntry;
 import gangway.manager.raft.ReplicationProgress;
+import gangway.manager.raft.Snapshot;
+import gangway.manager.raft.StoredState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,11 +21,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of five logs one entry a minute. Each entry replaces a table's only file by one that the previous entry granted. */
 final class RecoveryHorizonTest {
     private static final long STEP_MILLIS = 60_000;
+    private static final long DAY_MILLIS = 24 * 3_600_000;
+    private static final int MAX_PINNED_STATE_COUNT = (int) (2 * ABSENCE_TIMEOUT_MILLIS / STEP_MILLIS);
 
     private final long[] acknowledgedIndexes = new long[5];
     private final List<Long> stateIndexesByLogIndex = new ArrayList<>(List.of(0L));
@@ -30,6 +36,7 @@ final class RecoveryHorizonTest {
     /** The replaced states whose file no pins have released so far. */
     private final List<Long> pinnedLogIndexes = new ArrayList<>();
 
+    private final List<RaftEntry> entries = new ArrayList<>();
     private ManagerController leader = createController();
     private RecoveryHorizon horizon = new RecoveryHorizon(leader);
     private long nowMillis;
@@ -41,15 +48,19 @@ final class RecoveryHorizonTest {
     }
 
     @Test
-    void keepsEveryStateUpToTheMaximumLagAndNoneAfterTheReturn() {
+    void keepsOnlyTheStatesUpToTheAbsenceAndNoneAfterTheReturn() {
         assertThat(pinnedLogIndexes).isEmpty();
-        runGroup(MAX_LAG_MILLIS, 0, 1, 2, 3);
+
+        runGroup(ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
         assertThat(pinnedLogIndexes)
                 .isEqualTo(LongStream.range(acknowledgedIndexes[4], getLastLogIndex())
                         .boxed()
                         .toList());
 
-        runGroup(2 * STEP_MILLIS, 0, 1, 2, 3, 4);
+        runGroup(DAY_MILLIS, 0, 1, 2, 3);
+        assertThat(pinnedLogIndexes).startsWith(acknowledgedIndexes[4]).hasSizeLessThan(MAX_PINNED_STATE_COUNT);
+
+        runGroup(3 * STEP_MILLIS, 0, 1, 2, 3, 4);
         assertThat(pinnedLogIndexes).isEmpty();
         assertThat(leader.getState().getAbsentManagers()).isEmpty();
     }
@@ -67,12 +78,12 @@ final class RecoveryHorizonTest {
     void keepsTheFilesOfAManagerThatIsDownForLonger() {
         long lastIndex = acknowledgedIndexes[4];
         for (int count = 0; count < 3; count++) {
-            runGroup(2 * MAX_LAG_MILLIS, 0, 1, 2, 3);
+            runGroup(2 * DAY_MILLIS, 0, 1, 2, 3);
 
             // The manager may have stored entries without acknowledging them.
             assertThat(pinnedLogIndexes)
                     .contains(lastIndex, lastIndex + 1, lastIndex + 5)
-                    .hasSizeLessThan((int) ((MAX_LAG_MILLIS + 2 * ABSENCE_TIMEOUT_MILLIS) / STEP_MILLIS));
+                    .hasSizeLessThan(MAX_PINNED_STATE_COUNT);
             restartLeader();
         }
     }
@@ -89,58 +100,91 @@ final class RecoveryHorizonTest {
                 restartLeader();
             }
             runGroup(
-                    random.nextLong(STEP_MILLIS, 2 * (random.nextBoolean() ? MAX_LAG_MILLIS : ABSENCE_TIMEOUT_MILLIS)),
+                    random.nextLong(STEP_MILLIS, 2 * (random.nextBoolean() ? DAY_MILLIS : ABSENCE_TIMEOUT_MILLIS)),
                     members);
             for (int member : members) {
                 lastIndexes[member] = getLastLogIndex();
             }
-            assertThat(Longs.asList(lastIndexes))
-                    .as("round %s", round)
-                    .allMatch(index -> index == getLastLogIndex() || pinnedLogIndexes.contains(index));
+            // The first three members are never absent.
+            for (int member = 3; member < lastIndexes.length; member++) {
+                assertFilesKept(member, entries.subList(0, (int) lastIndexes[member]));
+            }
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "KS2: after 24 hours, a manager catches up through states whose files are deleted",
-            withExceptions = AssertionError.class)
-    void keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp() {
-        assertFilesKeptDuringCatchUp(2 * MAX_LAG_MILLIS);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "KS2: a new leader does not know of a return that its predecessor has not logged",
-            withExceptions = AssertionError.class)
-    void keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged() {
-        runGroup(2 * ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
-        runGroup(STEP_MILLIS, 0, 1, 2, 3, 4);
-        long lastIndex = acknowledgedIndexes[4];
-        restartLeader();
-        runGroup(2 * MAX_LAG_MILLIS, 0, 1, 2, 3);
-
-        assertThat(pinnedLogIndexes).contains(lastIndex);
-    }
-
-    @Test
-    void keepsTheFilesOfAManagerThatCatchesUpAfterThreeHours() {
-        assertFilesKeptDuringCatchUp(180 * STEP_MILLIS);
-    }
-
-    private void assertFilesKeptDuringCatchUp(long absenceMillis) {
+    @ParameterizedTest(name = "absenceMillis={0}")
+    @ValueSource(longs = {180 * STEP_MILLIS, 2 * DAY_MILLIS})
+    void keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp(long absenceMillis) {
         runGroup(absenceMillis, 0, 1, 2, 3);
-        acknowledgedIndexes[4] += 100;
-        runGroup(STEP_MILLIS, 0, 1, 2, 3);
+        while (acknowledgedIndexes[4] + 100 < getLastLogIndex()) {
+            acknowledgedIndexes[4] += 100;
+            runGroup(STEP_MILLIS, 0, 1, 2, 3);
 
-        assertThat(pinnedLogIndexes).contains(acknowledgedIndexes[4]);
+            assertFilesKept(4, entries.subList(0, (int) acknowledgedIndexes[4]));
+        }
+    }
+
+    @ParameterizedTest(name = "committedEntryCount={0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged(int committedEntryCount) {
+        runGroup(2 * ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
+        runGroup(committedEntryCount * STEP_MILLIS, 0, 1, 2, 3, 4);
+        long lastIndex = getLastLogIndex();
+        List<RaftEntry> storedEntries = new ArrayList<>(entries);
+        // Only this manager gets the leader's last entry, which replaces no file.
+        storedEntries.add(pollEntry());
+        restartLeader();
+        runGroup(2 * DAY_MILLIS, 0, 1, 2, 3);
+
+        assertThat(pinnedLogIndexes).contains(Math.min(lastIndex, findRecoveredIndex(4, storedEntries)));
+    }
+
+    @Test
+    void recoversTheWholeLogOfAManagerThatHasReturned() {
+        runGroup(DAY_MILLIS, 0, 1, 2, 3);
+        runGroup(3 * STEP_MILLIS, 0, 1, 2, 3, 4);
+
+        assertThat(findRecoveredIndex(4, entries)).isEqualTo(getLastLogIndex());
+    }
+
+    @Test
+    void startsTheAbsenceTimeoutWithTheLeadersTerm() {
+        leader.onLeadershipLost();
+        Arrays.fill(acknowledgedIndexes, 0);
+        runGroup(2 * ABSENCE_TIMEOUT_MILLIS);
+        leader.onLeadershipGained(2, nowMillis);
+        runGroup(ABSENCE_TIMEOUT_MILLIS, 0, 1, 2);
+
+        assertThat(leader.getState().getAbsentManagers()).isEmpty();
+    }
+
+    private void assertFilesKept(int member, List<RaftEntry> storedEntries) {
+        long recoveredIndex = findRecoveredIndex(member, storedEntries);
+        if (recoveredIndex != getLastLogIndex()) {
+            assertThat(pinnedLogIndexes)
+                    .as("member %s at index %s", member, getLastLogIndex())
+                    .contains(recoveredIndex);
+        }
+    }
+
+    private static long findRecoveredIndex(int member, List<RaftEntry> storedEntries) {
+        return RecoverableLog.findPrefix(new StoredState(HardState.INITIAL, Snapshot.NONE, storedEntries), member)
+                .getLastPosition()
+                .index();
+    }
+
+    private RaftEntry pollEntry() {
+        return new RaftEntry(
+                1,
+                StateEncoding.encodeEntry(Objects.requireNonNullElse(
+                        leader.pollEntry(nowMillis, nowMillis), new LogEntry(nowMillis, nowMillis, List.of()))));
     }
 
     private void runGroup(long durationMillis, int... liveMembers) {
         for (long step = 0; step < durationMillis / STEP_MILLIS; step++) {
             nowMillis += STEP_MILLIS;
-            LogEntry entry = Objects.requireNonNullElse(
-                    leader.pollEntry(nowMillis, nowMillis), new LogEntry(nowMillis, nowMillis, List.of()));
-            leader.applyEntry(StateEncoding.decodeEntry(StateEncoding.encodeEntry(entry)), nowMillis);
+            entries.add(pollEntry());
+            leader.applyEntry(StateEncoding.decodeEntry(entries.getLast().payload()), nowMillis);
             pinnedLogIndexes.add(getLastLogIndex());
             stateIndexesByLogIndex.add(leader.getState().getStateIndex());
             for (int member : liveMembers) {

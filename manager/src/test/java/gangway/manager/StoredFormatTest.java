@@ -2,7 +2,7 @@ package gangway.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.manager.raft.Snapshot;
+import gangway.manager.raft.StoredState;
 import gangway.migration.v2.state.ClusterSnapshot;
 import gangway.migration.v2.state.LogEntry;
 import gangway.rpc.codec.Codec;
@@ -27,7 +27,7 @@ final class StoredFormatTest {
     @Test
     void releasedComponentsAndCasesAreUnchanged() throws Exception {
         describeType(Class.forName("gangway.manager.store.LogFileRecord$Block"));
-        describeType(Snapshot.class);
+        describeType(StoredState.class);
         describeType(LogEntry.class);
         describeType(ClusterSnapshot.class);
         Files.write(Path.of("target/stored-format.txt"), lines);

@@ -54,6 +54,9 @@ public final class ManagerController {
     private ClusterHealth health = ClusterHealth.HEALTHY;
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
+
+    /** Applies only to the absent managers from which it was derived, so it is not queued with the other proposals. */
+    private LogRecord.@Nullable SetAbsentManagers absenceChange;
     /** The {@link LogEntry#epochId} of the current term, or 0 before its first entry. */
     private long epochId;
 
@@ -77,6 +80,7 @@ public final class ManagerController {
     /** Reports that this manager leads {@code term} and has applied every entry of earlier terms. Terms increase. */
     public List<OutboundMessage> onLeadershipGained(long term, long nowMillis) {
         context.leaderTerm = term;
+        absenceChange = null;
         epochId = 0;
         context.proposals.clear();
         synchronizeClusterTime(nowMillis);
@@ -146,6 +150,7 @@ public final class ManagerController {
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()
+                        || absenceChange != null
                         || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
     }
 
@@ -160,6 +165,10 @@ public final class ManagerController {
         }
         isTimerEntryDue = false;
         List<LogRecord> records = new ArrayList<>();
+        if (absenceChange != null) {
+            records.add(absenceChange);
+            absenceChange = null;
+        }
         long byteCount = 0;
         while (!context.proposals.isEmpty() && byteCount < CommandBatch.TARGET_BYTES) {
             LogRecord logRecord = context.proposals.remove();
@@ -181,7 +190,11 @@ public final class ManagerController {
 
     /** Applies a committed entry. Every manager applies every entry, in log order. */
     public List<OutboundMessage> applyEntry(LogEntry entry, long nowMillis) {
+        Map<Integer, AbsentManager> previousAbsentManagers = context.state.getAbsentManagers();
         List<CoordinatorRecord> notifiedCoordinators = context.state.applyEntry(entry);
+        if (!context.state.getAbsentManagers().equals(previousAbsentManagers)) {
+            absenceChange = null;
+        }
         synchronizeClusterTime(nowMillis);
         if (context.isLeader()) {
             long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
@@ -213,11 +226,15 @@ public final class ManagerController {
         context.recoveryPins = pins;
     }
 
-    /** On the leader, logs {@code managersByMember} if it differs from the state's. */
+    public boolean isLeader() {
+        return context.isLeader();
+    }
+
+    /** Has the leader's next entry log {@code managersByMember} if it differs from the state's. */
     public void proposeAbsentManagers(Map<Integer, AbsentManager> managersByMember) {
-        if (context.isLeader() && !managersByMember.equals(context.state.getAbsentManagers())) {
-            context.proposals.add(new LogRecord.SetAbsentManagers(managersByMember));
-        }
+        absenceChange = managersByMember.equals(context.state.getAbsentManagers())
+                ? null
+                : new LogRecord.SetAbsentManagers(managersByMember);
     }
 
     /** Returns whether {@code logRecord} is a resent batch whose commands have all been applied. */

@@ -1,9 +1,9 @@
 package gangway.control.protocol;
 
 /**
- * The end of the log of a manager that has stopped acknowledging entries.
+ * A manager that is far behind. A forced recovery from its log uses no state that lists it as absent.
  *
  * @param acknowledgedIndex the last log index that the leader knew it to have
- * @param maxWriteId its log has no write with a higher id
+ * @param maxWriteId no state before its absence has a write with a higher id
  */
 public record AbsentManager(long acknowledgedIndex, long maxWriteId) {}

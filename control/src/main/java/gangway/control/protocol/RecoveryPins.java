@@ -3,9 +3,9 @@ package gangway.control.protocol;
 /**
  * The files that a forced recovery from some manager's log may need.
  *
- * @param replicatedStateIndex every manager's log has reached this state
- * @param expiredStateIndex a log that ends before this state belongs to an absent manager
- * @param maxAbsentWriteId no absent manager's log has a write with a higher id
+ * @param replicatedStateIndex no recovery starts before this state
+ * @param expiredStateIndex only a recovery from an absent manager starts before this state
+ * @param maxAbsentWriteId no such recovery has a write with a higher id
  */
 public record RecoveryPins(long replicatedStateIndex, long expiredStateIndex, long maxAbsentWriteId) {
     public static final RecoveryPins NONE = new RecoveryPins(Long.MAX_VALUE, 0, 0);

@@ -11,7 +11,7 @@ public enum DiskStatus {
     /** The operator has declared this log complete, and the new group has not committed an entry yet. */
     RECOVERY_SOURCE;
 
-    boolean isIncomplete() {
+    public boolean isIncomplete() {
         return this == EMPTY || this == DAMAGED;
     }
 }

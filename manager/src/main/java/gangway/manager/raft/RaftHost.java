@@ -1,6 +1,7 @@
 package gangway.manager.raft;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The network and state machine of a {@link RaftReplica}. Its methods must not call the replica. */
 public interface RaftHost {
@@ -24,6 +25,13 @@ public interface RaftHost {
 
     /** Returns whether the state has changed its format since it was last captured or restored. */
     boolean isSnapshotRequired();
+
+    /** Returns whether a forced recovery from this member could start from the current state. */
+    boolean isStateRecoverable();
+
+    /** Returns {@code log} up to the last state from which a forced recovery could start, or null. Any thread may call this. */
+    @Nullable
+    StoredState findRecoverablePrefix(StoredState log);
 
     /** Reports that this member leads and has applied all entries of earlier terms. */
     void onLeadershipGained(long term);

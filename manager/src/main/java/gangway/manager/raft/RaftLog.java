@@ -26,6 +26,7 @@ final class RaftLog implements RaftStore {
     private static final int ENTRY_OVERHEAD_BYTES = 100;
 
     private final RaftStorage storage;
+    private final RaftHost host;
     private final WriteQueue writes;
     private final boolean isSynchronous;
     private final Executor snapshotExecutor;
@@ -41,10 +42,11 @@ final class RaftLog implements RaftStore {
     private int lastChunkTerm;
 
     /** With {@code isSynchronous}, a flush performs the writes itself. */
-    RaftLog(StoredState state, RaftStorage storage, Executor snapshotExecutor, boolean isSynchronous) {
+    RaftLog(StoredState state, RaftStorage storage, RaftHost host, Executor snapshotExecutor, boolean isSynchronous) {
         this.isSynchronous = isSynchronous;
         writes = new WriteQueue(storage);
         this.storage = storage;
+        this.host = host;
         this.snapshotExecutor = snapshotExecutor;
         hardState = state.hardState();
         snapshot = state.snapshot();
@@ -112,7 +114,10 @@ final class RaftLog implements RaftStore {
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
     CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
         LogPosition position = new LogPosition(getEntry(index).term(), index);
-        pendingSnapshot = storeInBackground(position, state, Function.identity());
+        pendingSnapshot = host.isStateRecoverable()
+                ? CompletableFuture.supplyAsync(
+                        () -> storeRecoverableSnapshot(new Snapshot(position, state.get())), snapshotExecutor)
+                : storeInBackground(position, state, Function.identity());
         pendingLog = null;
         return pendingSnapshot.thenApply(Snapshot::state);
     }
@@ -120,8 +125,10 @@ final class RaftLog implements RaftStore {
     /** Durably replaces the stored snapshot, and then applies {@code continuation} on the same background thread. */
     <T> CompletableFuture<T> storeInBackground(
             LogPosition position, Supplier<byte[]> state, Function<Snapshot, T> continuation) {
+        StoredState replacedState = copyState();
         return CompletableFuture.supplyAsync(
-                () -> continuation.apply(storeSnapshot(position, state.get())), snapshotExecutor);
+                () -> continuation.apply(storeSnapshot(new Snapshot(position, state.get()), replacedState)),
+                snapshotExecutor);
     }
 
     /** Discards the entries that the background snapshot covers, once it and most of the next log are durable. */
@@ -156,9 +163,26 @@ final class RaftLog implements RaftStore {
         replaceStoredLog();
     }
 
-    private Snapshot storeSnapshot(LogPosition position, byte[] state) {
+    private Snapshot storeRecoverableSnapshot(Snapshot newSnapshot) {
         try {
-            Snapshot newSnapshot = new Snapshot(position, state);
+            storage.writeSnapshot(newSnapshot);
+            storage.deleteRecoveryLog(newSnapshot.position());
+            return newSnapshot;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** If no forced recovery could start from {@code newSnapshot}, first saves the part of {@code replacedState} from which one can. */
+    private Snapshot storeSnapshot(Snapshot newSnapshot, StoredState replacedState) {
+        try {
+            if (host.findRecoverablePrefix(new StoredState(replacedState.hardState(), newSnapshot, List.of()))
+                    == null) {
+                StoredState prefix = host.findRecoverablePrefix(replacedState);
+                if (prefix != null && prefix.getLastPosition().index() > 0) {
+                    storage.writeRecoveryLog(prefix);
+                }
+            }
             storage.writeSnapshot(newSnapshot);
             return newSnapshot;
         } catch (IOException exception) {
@@ -174,8 +198,12 @@ final class RaftLog implements RaftStore {
         }
     }
 
+    private StoredState copyState() {
+        return new StoredState(hardState, snapshot, List.copyOf(entries));
+    }
+
     private void replaceStoredLog() {
-        StoredState state = new StoredState(hardState, snapshot, List.copyOf(entries));
+        StoredState state = copyState();
         writes.addWrite(
                 () -> storage.replaceLog(state.hardState(), state.snapshot().position(), state.entries()));
         appendedBytes = countBytes(entries);

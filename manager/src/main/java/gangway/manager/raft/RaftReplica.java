@@ -84,7 +84,7 @@ public final class RaftReplica {
         this.host = host;
         this.random = random;
         // A lone member commits as soon as its flush returns.
-        log = new RaftLog(state, storage, snapshotExecutor, /* isSynchronous= */ config.memberCount() == 1);
+        log = new RaftLog(state, storage, host, snapshotExecutor, /* isSynchronous= */ config.memberCount() == 1);
         identity = new ClusterIdentity(config.memberCount(), log, host);
         transfer = new LeadershipTransfer(config.memberCount());
         rejoin = new Rejoin(config.memberCount(), random.nextLong());

@@ -15,6 +15,12 @@ public interface RaftStorage extends Flushable {
     /** Durably replaces the snapshot, unless a newer one is stored. Any thread may call this. */
     void writeSnapshot(Snapshot snapshot) throws IOException;
 
+    /** Durably replaces the old log that is kept for a forced recovery. Any thread may call this, one at a time. */
+    void writeRecoveryLog(StoredState log) throws IOException;
+
+    /** Deletes that log, unless the stored snapshot is newer than {@code recoverableSnapshot}. Any thread may call this. */
+    void deleteRecoveryLog(LogPosition recoverableSnapshot) throws IOException;
+
     /**
      * Writes the start of the next log ahead of {@link #replaceLog}, which then adds only what differs. It changes no stored
      * state. Any thread may call this, one at a time.

@@ -35,13 +35,15 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftFiles.class);
     private static final Codec<Block> BLOCK_CODEC = Codec.of(Block.class);
     private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.of(Snapshot.class);
+    private static final Codec<StoredState> RECOVERY_LOG_CODEC = Codec.of(StoredState.class);
 
     /**
      * What a data directory holds.
      *
      * @param members the addresses of the group that wrote it, or none if the log is missing
+     * @param self the writer's index in {@code members}, if the log records it
      */
-    public record Contents(List<String> members, StoredState state) {}
+    public record Contents(List<String> members, @Nullable Integer self, StoredState state) {}
 
     /** A log file that is not installed yet. */
     private record NextLog(Header header, List<RaftEntry> entries, BlockFile file) {}
@@ -49,7 +51,9 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private final Path logFile;
     private final Path lengthFile;
     private final Path snapshotFile;
+    private final Path recoveryLogFile;
     private final List<String> members;
+    private final @Nullable Integer self;
     private final List<LogFileRecord> unflushedRecords = new ArrayList<>();
     private final AtomicReference<@Nullable NextLog> preparedLog = new AtomicReference<>();
     /** Keeps {@link #prepareLog} from overwriting the file that {@link #replaceLog} has yet to rename. */
@@ -59,12 +63,18 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private @Nullable BlockFile openLog;
     private @Nullable LengthFile openLength;
 
-    /** Creates an accessor that records {@code members} in the logs it writes. */
     public RaftFiles(Path directory, List<String> members) {
+        this(directory, members, null);
+    }
+
+    /** Creates an accessor that records {@code members} and {@code self} in the logs it writes. */
+    public RaftFiles(Path directory, List<String> members, @Nullable Integer self) {
         logFile = directory.resolve("log");
         lengthFile = directory.resolve("log.length");
         snapshotFile = directory.resolve("snapshot");
+        recoveryLogFile = directory.resolve("log.recovery");
         this.members = members;
+        this.self = self;
     }
 
     /** Reads the files. If they are damaged, it returns the usable part with {@link DiskStatus#DAMAGED}. */
@@ -76,7 +86,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
                 : SNAPSHOT_CODEC.decode(snapshotBlocks.payloads().getFirst());
         snapshotPosition = snapshot.position();
 
-        Header header = new Header(List.of(), LogPosition.START, 0);
+        Header header = new Header(List.of(), LogPosition.START, 0, null);
         HardState hardState = HardState.INITIAL;
         List<RaftEntry> entries = new ArrayList<>();
         for (byte[] payload : logBlocks.payloads()) {
@@ -104,7 +114,8 @@ public final class RaftFiles implements RaftStorage, Closeable {
             int term = Math.max(hardState.term(), snapshotPosition.term());
             hardState = hardState.withVote(term, HardState.NO_MEMBER).withDiskStatus(DiskStatus.DAMAGED);
         }
-        return new Contents(header.members(), StoredState.combineFiles(hardState, snapshot, header.base(), entries));
+        return new Contents(
+                header.members(), header.self(), StoredState.combineFiles(hardState, snapshot, header.base(), entries));
     }
 
     /** Records that the stored log lacks committed entries, so that it no longer counts toward a majority of intact logs. */
@@ -166,11 +177,32 @@ public final class RaftFiles implements RaftStorage, Closeable {
     @Override
     public synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
         if (snapshot.position().index() > snapshotPosition.index()) {
-            try (BlockFile file = BlockFile.createFile(
-                    snapshotFile.resolveSibling("snapshot.tmp"), SNAPSHOT_CODEC.encode(snapshot))) {
-                file.replaceFile(snapshotFile);
-            }
+            writeFile(snapshotFile, SNAPSHOT_CODEC.encode(snapshot));
             snapshotPosition = snapshot.position();
+        }
+    }
+
+    /** Returns what {@link #writeRecoveryLog} has stored, or null if that file is missing or damaged. */
+    public @Nullable StoredState readRecoveryLog() throws IOException {
+        List<byte[]> payloads = BlockFile.readFile(recoveryLogFile).payloads();
+        return payloads.isEmpty() ? null : RECOVERY_LOG_CODEC.decode(payloads.getFirst());
+    }
+
+    @Override
+    public void writeRecoveryLog(StoredState log) throws IOException {
+        writeFile(recoveryLogFile, RECOVERY_LOG_CODEC.encode(log));
+    }
+
+    @Override
+    public synchronized void deleteRecoveryLog(LogPosition recoverableSnapshot) throws IOException {
+        if (recoverableSnapshot.equals(snapshotPosition)) {
+            Files.deleteIfExists(recoveryLogFile);
+        }
+    }
+
+    private static void writeFile(Path target, byte[] payload) throws IOException {
+        try (BlockFile file = BlockFile.createFile(target.resolveSibling(target.getFileName() + ".tmp"), payload)) {
+            file.replaceFile(target);
         }
     }
 
@@ -225,7 +257,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
     }
 
     private NextLog createLog(String fileName, LogPosition base, List<RaftEntry> entries) throws IOException {
-        Header header = new Header(members, base, ThreadLocalRandom.current().nextLong());
+        Header header = new Header(members, base, ThreadLocalRandom.current().nextLong(), self);
         byte[] block = BLOCK_CODEC.encode(new Block(List.of(header, new Entries(base.index() + 1, entries))));
         return new NextLog(header, entries, BlockFile.createFile(logFile.resolveSibling(fileName), block));
     }

@@ -11,6 +11,7 @@ final class SimulatedDisk implements RaftStorage, Executor {
     private final List<Runnable> unflushedWrites = new ArrayList<>();
     private final List<Runnable> backgroundTasks = new ArrayList<>();
     private StoredState state;
+    StoredState recoveryLog;
     private final NavigableMap<Long, Snapshot> snapshotsByIndex = new TreeMap<>();
 
     SimulatedDisk(StoredState state) {
@@ -61,6 +62,18 @@ final class SimulatedDisk implements RaftStorage, Executor {
     @Override
     public void writeSnapshot(Snapshot snapshot) {
         snapshotsByIndex.put(snapshot.position().index(), snapshot);
+    }
+
+    @Override
+    public void writeRecoveryLog(StoredState log) {
+        recoveryLog = log;
+    }
+
+    @Override
+    public void deleteRecoveryLog(LogPosition recoverableSnapshot) {
+        if (recoverableSnapshot.index() == snapshotsByIndex.lastKey()) {
+            recoveryLog = null;
+        }
     }
 
     @Override

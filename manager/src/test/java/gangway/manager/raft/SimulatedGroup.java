@@ -43,6 +43,9 @@ final class SimulatedGroup {
         long writeEndMillis;
         long minWriteMillis;
 
+        /** No forced recovery could start from this member's states after this log index. */
+        long lastRecoverableIndex = Long.MAX_VALUE;
+
         Member(int index) {
             this.index = index;
         }
@@ -116,6 +119,22 @@ final class SimulatedGroup {
         @Override
         public boolean isSnapshotRequired() {
             return false;
+        }
+
+        @Override
+        public boolean isStateRecoverable() {
+            return lastRecoverableIndex == Long.MAX_VALUE;
+        }
+
+        @Override
+        public StoredState findRecoverablePrefix(StoredState log) {
+            long entryCount = lastRecoverableIndex - log.snapshot().position().index();
+            return entryCount < 0
+                    ? null
+                    : new StoredState(
+                            log.hardState(),
+                            log.snapshot(),
+                            log.entries().stream().limit(entryCount).toList());
         }
 
         @Override
