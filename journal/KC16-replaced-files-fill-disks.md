@@ -6,32 +6,31 @@ Reading the code and the manual of 0.4.0 (also KS14). No run has filled a disk i
 
 ## Symptom
 
-While a manager is down, workers keep each replaced file for 24 hours or more. Each open `REPEATABLE READ` snapshot also keeps
-one old copy of every table that is rewritten, whichever team owns it. Under steady updates, full disks would fail other
+While a manager was down, workers kept each replaced file for 24 hours or more. Under steady updates, full disks would fail other
 teams' writes.
 
 ## Cause
 
-`FileCollector` keeps the files of every state from the slowest manager's onward, because a forced recovery may start from
-any log. A snapshot's pin names no tables, because its transaction may read any table later.
+`FileCollector` kept the files of every state from the slowest manager's onward, because a forced recovery could start from
+any state through which that manager catches up.
 
 ## Fix
 
-Open. The fix of [KS2](KS2-recovery-from-long-absent-manager.md) keeps the files of the absent log's end separately, so the
-attempt was to let all others expire after 10 minutes instead of 24 hours. That failed
-`RecoveryHorizonTest.keepsTheFilesOfAManagerThatCatchesUpAfterThreeHours`: a returning manager overwrites its last state with an
-old snapshot and then with each later entry. If it stops or the others are lost meanwhile, its log lists deleted files. Full
-disks give errors while that loses tables, so the limit stays.
+A recovery now uses no state that lists its manager as absent ([KS2](KS2-recovery-from-long-absent-manager.md)). Files that are
+written over 10 minutes after the manager stopped are therefore deleted as if it were running.
 
-A complete fix needs the manager to keep its old state on disk until it has caught up, and `gangway recover` to choose between
-the two. That was not built. [The alternatives for snapshots](storage-review.md#options) fail transactions or slow scans.
+The first attempt only shortened the 24 hours to 10 minutes. A manager that stopped during its catch-up then listed deleted files.
+
+One old copy of each rewritten table still stays for the absent manager, and one for each open `REPEATABLE READ` snapshot, which
+may read any table later. [The alternatives for snapshots](storage-review.md#options) fail transactions or slow scans.
 
 ## Test
 
-`StorageProtocolTest.keepsAtMostOneOldCopyOfATableForAManagerThatIsDown`, which is expected to fail. The snapshot's part has
-no failing test: `keepsFilesOfASnapshotUntilItsReleaseOrTheEndOfItsLease` shows the one old copy of each table, and requires
-it.
+`RecoveryHorizonTest.keepsOnlyTheStatesUpToTheAbsenceAndNoneAfterTheReturn` checks the leader's pins, and
+`StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` that such pins leave exactly one old copy. They
+replace a test that was expected to fail. It set the pins of a manager that is not yet absent, under which no file may be deleted.
 
 ## Cost
 
-None.
+That of KS2. An election before the absence is logged restarts the 10 minutes. If two managers are absent, the files that were
+written between their stops are kept too.

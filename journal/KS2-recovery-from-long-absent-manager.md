@@ -14,31 +14,32 @@ Tables that were compacted, truncated or dropped while that manager was down gav
 
 ## Fix
 
-When a manager is 10 minutes behind, the leader logs its own state index as a bound on the write ids in that manager's log.
-Files of writes up to the bound no longer expire (`RecoveryPins`). The bound is in the replicated state, because a new leader
-could only choose a later one, and each election would then pin another day of replaced files.
+When a manager is 10 minutes behind, the leader logs it as absent, with a bound on write ids. Files of writes up to the bound
+never expire. The bound is in the replicated state, because a new leader could only choose a later one.
 
-No needed file is deleted, for these reasons:
+That first fix left two cases open. A returning manager caught up through states whose files had expired. And the old bound
+remained if the manager returned and stopped again, and the leader was lost before it had logged that return.
 
-1. The rule only adds a condition to the old one, so it keeps every file that 0.4.0 kept.
-2. A write id is the state index of a grant, and a commit is proposed only after its grant was applied. The leader's state index
-   therefore bounds the write ids in every log, even in an uncommitted last entry.
-3. The absent log does not grow after the bound is taken, because a connection that is silent for a minute closes. If the manager
-   acknowledges more, the bound is taken again. Until it is logged, the leader uses its current index.
+In both, the manager's own log lists it as absent, so `gangway recover` now starts from the last state that does not.
+[Recoverable states](../docs/architecture/manager.md#recoverable-states) has the rules. These designs were rejected on paper:
 
-Two cases stay open. A manager that returns after more than 24 hours catches up through states whose files have expired, so its
-log is no complete source until it has caught up. [KC16](KC16-replaced-files-fill-disks.md) says what closing that needs. And
-the old bound remains if a manager returns and stops again, and the leader is lost before it has logged that return, which takes
-one commit. That log lacks files 24 hours later.
+| Design | Flaw |
+| --- | --- |
+| Keep the files of all intermediate states | Disk use has no bound. |
+| Send a fresh snapshot instead of old entries | A leader that needs this manager for its quorum cannot take one. |
+| Save the old files when the manager notices a gap | After a pause, an old message in its socket makes it seem current. |
+| Take a new bound at each election | Each keeps another copy, and a lost acknowledgment still hides a return. |
 
 ## Test
 
-`RecoveryHorizonTest.keepsTheFilesOfAManagerThatIsDownForLonger`, `keepsTheEndOfEveryLogThroughRandomAbsencesAndRestarts` and
-`StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` failed without the new condition. They use a
-simulated clock; no real cluster ran for 24 hours. `keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp` and
-`keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged` are expected to fail.
+`RecoveryHorizonTest`, `RecoverableLogTest` and `RecoveryLogTest`. The two tests that were expected to fail asked for the files of
+the log's last state. They now ask for those of the state that `RecoverableLog` selects, at each step of the return.
 
 ## Cost
 
-Until the manager returns, workers keep one old copy of the data and the writes of those 10 minutes. The log has a new record,
-and snapshots and manifests have new fields.
+A recovery from a manager that stopped during its catch-up omits what it had fetched, also after an absence of under 24 hours.
+That can include the one or two commits before its return was logged, which may have needed its disk. They are safe to keep if no
+log of a majority is longer, which only the operator knows, so the command prints both positions and has `--whole-log`.
+
+A manager with an empty disk has no earlier state, so until it has caught up the command can only warn. A received snapshot is
+decoded twice. The log has a new record, and its header, snapshots and manifests have new fields.

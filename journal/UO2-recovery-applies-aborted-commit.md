@@ -23,4 +23,4 @@ They wait until every manager's log has the abort, as for any other file.
 
 ## Cost
 
-The files of an aborted write stay for a second or two longer, and for up to 24 hours while a manager is down.
+The files of an aborted write stay for a second or two longer, and while a manager is down as long as a replaced file does.
