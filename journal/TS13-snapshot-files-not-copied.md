@@ -1,4 +1,4 @@
-# TS13: files that only a snapshot needs are not repaired or moved (open)
+# TS13: files that only a snapshot needs were not repaired or moved
 
 ## Found by
 
@@ -15,8 +15,13 @@ The managers keep only the index of a pin. No catalog lists the replaced files, 
 
 ## Fix
 
-None yet. The replicated state would have to list the replaced files of each pin, and who has them, which changes the stored
-format. Two smaller changes were rejected: a drain that waits for pins lets an idle session stop it, and deferring compaction
+While a snapshot is pinned, the managers prefix each commit that removes files with `RetainFiles`. The placement group then keeps
+the ids of the pinned ones, and outlives its last table for them. Assignments, manifests and copies treat them as current
+files, except that a replica that lacks one is still read at the current version. A snapshot simply uses the current
+assignments, so `SnapshotPlacement` is gone. The leader proposes `ReleaseFiles` once the pins have ended.
+
+Having a new replica copy whatever its source still keeps was rejected: no coordinator would know which replica has those files,
+and nothing would notice their loss. Two smaller changes were rejected: a drain that waits for pins lets an idle session stop it, and deferring compaction
 covers neither `TRUNCATE` nor `DROP`.
 
 One prototype avoided the format change. The managers kept each pin's catalog in memory, and each manifest had the worker copy
@@ -29,8 +34,11 @@ the pinned files of changed tables from any live worker. It was discarded:
 
 ## Test
 
-`RepairProtocolTest`: `repairsFilesThatOnlyASnapshotNeeds` and `movesFilesThatOnlyASnapshotNeeds` are expected to fail.
+`RepairProtocolTest`: `repairsFilesThatOnlyASnapshotNeeds` and `movesFilesThatOnlyASnapshotNeeds` failed without the fix. The
+tests after them cover `TRUNCATE`, `DROP`, a full disk, files that no replica has, and a delayed release.
 
 ## Cost
 
-None.
+Repairs and drains also copy one old version of each rewritten shard for each open snapshot. Those files are deleted up to a
+second later. If no worker has one of them, a drain lasts until the snapshot ends. The log has new records and rule version 2,
+and the node protocol is version 6. Without a snapshot, commits are unchanged.

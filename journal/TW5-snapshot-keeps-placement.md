@@ -15,7 +15,7 @@ After all three workers of a shard were drained, an open `REPEATABLE READ` trans
 ## Fix
 
 `SnapshotPlacement` gives a moved shard its current replicas, and records which of the pinned files each one lacks. Former replicas
-remain while one is lacking. Files that were replaced since the snapshot still do not move: see TS13.
+remain while one is lacking. The fix of [TS13](TS13-snapshot-files-not-copied.md) later replaced this class.
 
 ## Test
 

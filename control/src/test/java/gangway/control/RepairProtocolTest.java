@@ -20,6 +20,7 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,9 +153,6 @@ final class RepairProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "TS13: repair does not copy files that only a snapshot needs",
-            withExceptions = AssertionError.class)
     void repairsFilesThatOnlyASnapshotNeeds() {
         startCluster("a", "b", "c");
         Catalog snapshot = pinSnapshot();
@@ -166,16 +164,76 @@ final class RepairProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "TS13: a move does not copy files that only a snapshot needs",
-            withExceptions = AssertionError.class)
     void movesFilesThatOnlyASnapshotNeeds() {
         startCluster("a", "b", "c");
         Catalog snapshot = pinSnapshot();
         writeTable(TABLE_ID, true);
         replaceAllWorkers();
 
-        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 1);
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
+    }
+
+    @ParameterizedTest(name = "isDropped={0}")
+    @ValueSource(booleans = {true, false})
+    void movesTheFilesOfAnEmptiedTableUntilItsSnapshotEnds(boolean isDropped) {
+        startCluster("a", "b", "c");
+        Catalog snapshot = pinSnapshot();
+        coordinator.commitChange(
+                isDropped ? new CatalogChange.DropRelation(TABLE_ID) : new CatalogChange.TruncateTable(TABLE_ID));
+        fixture.manager.restoreSnapshot(fixture.manager.createSnapshot());
+
+        replaceAllWorkers();
+        assertThat(getMembership(2)).isEqualTo(Worker.Membership.DRAINED);
+        assertReplicaCount(snapshot.withMembership(coordinator.controller.getCatalog()), TABLE_ID, 3);
+
+        // A later snapshot does not list the files.
+        coordinator.performEffects(coordinator.controller.pinSnapshot(SNAPSHOT_REQUEST_ID + 1));
+        releaseSnapshot();
+        assertThat(fixture.storageWorkers.values()).allMatch(worker -> worker.files.isEmpty());
+        assertThat(getCatalog().groups()).hasSize(isDropped ? 0 : 1);
+    }
+
+    @Test
+    void replicaThatLacksOnlyRetainedFilesServesOnlyTheCurrentVersion() {
+        startCluster("a", "b", "c");
+        Set<FileId> replacedFiles = Set.copyOf(getWorker(0).files);
+        Catalog snapshot = pinSnapshot();
+        writeTable(TABLE_ID, true);
+
+        getWorker(0).files.removeAll(replacedFiles);
+        getWorker(0).isDiskFull = true;
+        fixture.advanceTime(20_000);
+
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 2);
+    }
+
+    @Test
+    void drainEndsWithTheSnapshotOfFilesThatNoReplicaHas() {
+        startCluster("a", "b", "c", "d");
+        destroyOtherTable();
+        pinSnapshot();
+        coordinator.commitChange(new CatalogChange.DropRelation(OTHER_TABLE_ID));
+
+        drainWorker(0, 30_000);
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+        releaseSnapshot();
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+    }
+
+    @Test
+    void delayedReleaseKeepsTheFilesOfALaterSnapshot() {
+        startCluster("a", "b", "c");
+        var release = new CatalogChange.ReleaseFiles(
+                List.of(TABLE_ID), fixture.manager.getState().getVersionPins());
+        Catalog snapshot = pinSnapshot();
+        writeTable(TABLE_ID, true);
+
+        coordinator.commitChange(release);
+        replaceAllWorkers();
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
     }
 
     @Test
@@ -224,6 +282,11 @@ final class RepairProtocolTest {
     private Catalog pinSnapshot() {
         coordinator.performEffects(coordinator.controller.pinSnapshot(SNAPSHOT_REQUEST_ID));
         return getCatalog();
+    }
+
+    private void releaseSnapshot() {
+        coordinator.performEffects(coordinator.controller.releaseSnapshot(SNAPSHOT_REQUEST_ID));
+        fixture.advanceTime(5_000);
     }
 
     private void createTable(long tableId) {

@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,7 @@ public record Assignment(
         return new Assignment(workerIndex, false, catalogVersion, Long.MIN_VALUE, Map.of(), catalogVersion);
     }
 
-    /** Returns whether the worker has every file of every table. */
+    /** Returns whether the worker has every file of every table, including the retained ones. */
     public boolean isComplete() {
         return !isCopying() && missingWriteIdsByTable.isEmpty();
     }
@@ -42,24 +43,30 @@ public record Assignment(
         return copiedThroughTableId != Long.MAX_VALUE;
     }
 
-    /** Returns whether the worker has every file of {@code table} in this replica's {@code shard}. */
+    /** Returns whether the worker has every current file of {@code table} in this replica's {@code shard}. */
     public boolean isInSync(Table table, int shard) {
-        return (missingWriteIdsByTable.isEmpty() || !missingWriteIdsByTable.containsKey(table.getId()))
+        return (missingWriteIdsByTable.isEmpty() || !isMissingCurrentFile(table, shard))
                 && (table.getId() <= copiedThroughTableId
                         || table.writes().getMinCommitVersion(shard) > assignedVersion);
     }
 
-    public boolean isUncopied(long tableId, Write write) {
+    public boolean isUncopied(long tableId, StoredWrite write) {
         return tableId > copiedThroughTableId && write.commitVersion() <= assignedVersion;
     }
 
     /** Returns whether the worker has the file of {@code write}, which has a segment in this replica's shard. */
-    public boolean hasFile(long tableId, Write write) {
+    public boolean hasFile(long tableId, StoredWrite write) {
         return !isUncopied(tableId, write) && !getMissingWriteIds(tableId).contains(write.writeId());
     }
 
     public Set<Long> getMissingWriteIds(long tableId) {
         return missingWriteIdsByTable.getOrDefault(tableId, Set.of());
+    }
+
+    private boolean isMissingCurrentFile(Table table, int shard) {
+        Set<Long> missing = getMissingWriteIds(table.getId());
+        return !missing.isEmpty()
+                && Arrays.stream(table.writes().getWriteIds(shard)).anyMatch(missing::contains);
     }
 
     Assignment withRetiring(boolean retires) {

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
 
 /**
  * One version of the cluster's metadata. It is immutable, and shares with its predecessor all that its transaction did
@@ -105,14 +106,24 @@ public record Catalog(
         return InitialPlacement.planCreation(this, definition, owner);
     }
 
-    /** Returns the relations of this version with the replicas, teams, users and workers of {@code current}. */
+    /**
+     * Returns the relations of this pinned version with the replicas, teams, users and workers of {@code current}. Those replicas
+     * also record which of this version's files they lack, because the files are current or retained.
+     */
     public Catalog withMembership(Catalog current) {
+        PMap<Long, PlacementGroup> placedGroups = PersistentMaps.toSortedMap(groups);
+        for (PlacementGroup group : groups.values()) {
+            placedGroups = placedGroups.plus(
+                    group.id(),
+                    group.withShards(
+                            current.groups.getOrDefault(group.id(), group).shards()));
+        }
         return new Catalog(
                 version,
                 schemas,
                 relationIds,
                 tables,
-                new SnapshotPlacement(this, current).resolveGroups(),
+                placedGroups,
                 views,
                 current.teams,
                 current.users,

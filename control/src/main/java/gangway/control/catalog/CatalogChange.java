@@ -154,6 +154,18 @@ public sealed interface CatalogChange {
     /** Forgets the commits up to {@code catalogVersion}, which every open write has seen. The managers add it to commits. */
     record TrimHistory(long tableId, long catalogVersion) implements StorageChange {}
 
+    /** Makes the rest of its commit retain the removed files of versions up to {@code pinnedVersion}. The managers add it. */
+    record RetainFiles(long pinnedVersion) implements StorageChange {
+        public static final RetainFiles NONE = new RetainFiles(-1);
+
+        boolean includesWrite(Write write) {
+            return write.commitVersion() <= pinnedVersion;
+        }
+    }
+
+    /** Forgets the retained files of {@code tableIds} that {@code pins} do not need. */
+    record ReleaseFiles(List<Long> tableIds, VersionPins pins) implements StorageChange {}
+
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
     record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}
 

@@ -17,6 +17,7 @@ final class CatalogDraft {
     final MapDraft<Long, View> views;
     final MapDraft<String, Team> teams;
     final MapDraft<String, User> users;
+    CatalogChange.RetainFiles retention = CatalogChange.RetainFiles.NONE;
 
     private final Catalog base;
     private @Nullable List<Worker> changedWorkers;
@@ -63,6 +64,11 @@ final class CatalogDraft {
         return table;
     }
 
+    @Nullable
+    StoredTable findStoredTable(long tableId) {
+        return StoredTable.findTable(tables.asMap(), groups.asMap(), tableId);
+    }
+
     void putTable(Table table) {
         Table old = tables.get(table.getId());
         usage = (old == null ? usage : usage.removeTable(old)).addTable(table);
@@ -88,6 +94,7 @@ final class CatalogDraft {
         Table table = requireTable(tableId);
         tables.remove(tableId);
         usage = usage.removeTable(table);
+        new RetentionEditor(this).removeAllFiles(table);
         groups.removeTable(table);
         if (!table.writes().isEmpty()) {
             recordTableChange(tableId, /* removesFiles= */ true);

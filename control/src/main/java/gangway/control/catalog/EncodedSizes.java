@@ -40,7 +40,11 @@ public final class EncodedSizes {
                 .flatMap(assignment -> assignment.missingWriteIdsByTable().values().stream())
                 .mapToLong(Set::size)
                 .sum();
-        return RECORD_BYTES * group.shards().size() + Long.BYTES * missingFileCount;
+        long retainedBytes = group.retainedWritesByTable().values().stream()
+                .flatMap(List::stream)
+                .mapToLong(write -> RECORD_BYTES + (long) Long.BYTES * write.shardBitmap().length)
+                .sum();
+        return RECORD_BYTES * group.shards().size() + Long.BYTES * missingFileCount + retainedBytes;
     }
 
     static long estimateView(ViewDefinition view) {
@@ -63,6 +67,10 @@ public final class EncodedSizes {
             case CatalogChange.SetStatistics analysis ->
                 STATISTICS_BYTES * analysis.statistics().size();
             case CatalogChange.ReportFiles report -> SHARD_BYTES * report.getItemCount();
+            case CatalogChange.ReleaseFiles release ->
+                (long) Long.BYTES
+                        * (release.tableIds().size()
+                                + release.pins().snapshotVersions().size());
             case CatalogChange.RequireColumns required ->
                 RECORD_BYTES * required.typesByColumnId().size();
             case CatalogChange.RequireDependentViews required ->

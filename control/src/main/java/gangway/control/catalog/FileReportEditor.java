@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -46,10 +48,10 @@ final class FileReportEditor {
 
     private void groupFiles(List<FileId> files, Function<ReplicaReport, SetMultimap<Long, Long>> getWriteIds) {
         for (FileId file : files) {
-            Table table = draft.tables.get(file.tableId());
+            StoredTable table = draft.findStoredTable(file.tableId());
             if (table != null) {
                 getWriteIds
-                        .apply(getReplicaReport(table.groupId(), file.shard()))
+                        .apply(getReplicaReport(table.group().id(), file.shard()))
                         .put(file.tableId(), file.writeId());
             }
         }
@@ -75,8 +77,8 @@ final class FileReportEditor {
     private Assignment markLost(Assignment assignment, ReplicaReport replica, int shard) {
         Assignment result = assignment;
         for (long tableId : replica.lostWriteIds.keySet()) {
-            List<Long> liveWriteIds = new ArrayList<>(
-                    Lists.transform(draft.requireTable(tableId).writes().listWrites(shard), Write::writeId));
+            List<Long> liveWriteIds = new ArrayList<>(Lists.transform(
+                    requireNonNull(draft.findStoredTable(tableId)).listWrites(shard), StoredWrite::writeId));
             liveWriteIds.retainAll(replica.lostWriteIds.get(tableId));
             if (!result.getMissingWriteIds(tableId).containsAll(liveWriteIds)) {
                 result = result.addMissingWrites(tableId, liveWriteIds).withValidFromVersion(draft.version);

@@ -8,11 +8,11 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** The placement groups of a {@link CatalogDraft}. A transaction copies the shard list of a group at most once. */
@@ -70,26 +70,30 @@ final class GroupsDraft {
     }
 
     void removeTable(Table table) {
-        clearMissingWrites(table);
         PlacementGroup group = getGroup(table.groupId());
-        if (group.tableCount() == 1) {
-            groups.remove(group.id());
-            changedShardsByGroup.remove(group.id());
-        } else {
-            groups.put(group.id(), group.withTableCount(group.tableCount() - 1));
-        }
+        putOrRemoveGroup(group.withTableCount(group.tableCount() - 1));
     }
 
-    /** Removes the missing files of a table that loses all of its writes. */
-    void clearMissingWrites(Table table) {
-        List<ShardPlacement> shards = getGroup(table.groupId()).shards();
-        Long tableId = table.getId();
-        table.writes().findNonEmptyShards().stream()
-                .filter(shard -> Iterables.any(
-                        shards.get(shard).assignments(),
-                        assignment -> assignment.missingWriteIdsByTable().containsKey(tableId)))
-                .forEach(shard -> mapAssignments(
-                        table.groupId(), shard, assignment -> assignment.withMissingWriteIds(tableId, Set.of())));
+    void setRetainedWrites(long groupId, long tableId, List<RetainedWrite> writes) {
+        putOrRemoveGroup(getGroup(groupId).withRetainedWrites(tableId, writes));
+    }
+
+    /** Records that no replica needs the files of {@code writes} any more. */
+    void clearMissingWrites(long groupId, Long tableId, List<? extends StoredWrite> writes) {
+        List<ShardPlacement> placements = getGroup(groupId).shards();
+        BitSet shards = new BitSet();
+        writes.forEach(write -> shards.or(BitSet.valueOf(write.shardBitmap())));
+        for (int shard : shards.stream().toArray()) {
+            if (Iterables.any(
+                    placements.get(shard).assignments(),
+                    assignment -> assignment.missingWriteIdsByTable().containsKey(tableId))) {
+                List<Long> writeIds = writes.stream()
+                        .filter(write -> write.hasShard(shard))
+                        .map(StoredWrite::writeId)
+                        .toList();
+                mapAssignments(groupId, shard, assignment -> assignment.removeMissingWrites(tableId, writeIds));
+            }
+        }
     }
 
     void mapAssignments(long groupId, int shard, UnaryOperator<Assignment> function) {
@@ -106,8 +110,17 @@ final class GroupsDraft {
         if (shards == null) {
             shards = new ArrayList<>(group.shards());
             changedShardsByGroup.put(groupId, shards);
-            groups.put(groupId, new PlacementGroup(groupId, group.tableCount(), Collections.unmodifiableList(shards)));
+            groups.put(groupId, group.withShards(Collections.unmodifiableList(shards)));
         }
         shards.set(shard, function.apply(shards.get(shard)));
+    }
+
+    private void putOrRemoveGroup(PlacementGroup group) {
+        if (group.tableCount() == 0 && group.retainedWritesByTable().isEmpty()) {
+            groups.remove(group.id());
+            changedShardsByGroup.remove(group.id());
+        } else {
+            groups.put(group.id(), group);
+        }
     }
 }

@@ -2,13 +2,28 @@ package gangway.control.catalog;
 
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
+import java.util.Map;
+import org.pcollections.PMap;
 
 /**
  * The workers of a set of co-located tables, which have the same shard count. Their shards with the same index share
- * their replicas, and move together. A group exists while it has a table.
+ * their replicas, and move together. A group exists while it has a table or retained files.
+ *
+ * @param retainedWritesByTable the removed files that are still repaired and moved, including those of dropped tables
  */
-public record PlacementGroup(long id, int tableCount, List<ShardPlacement> shards) {
+public record PlacementGroup(
+        long id, int tableCount, List<ShardPlacement> shards, Map<Long, List<RetainedWrite>> retainedWritesByTable) {
     static final long REPLICATED_GROUP_ID = 0;
+
+    public PlacementGroup {
+        // A snapshot that was stored without this component decodes it as null.
+        retainedWritesByTable =
+                PersistentMaps.toSortedMap(retainedWritesByTable == null ? Map.of() : retainedWritesByTable);
+    }
+
+    public PlacementGroup(long id, int tableCount, List<ShardPlacement> shards) {
+        this(id, tableCount, shards, Map.of());
+    }
 
     /** Returns the id of the group that all replicated tables share, or all hashed tables with one shard count. */
     public static long getDefaultId(TableDefinition table) {
@@ -25,6 +40,20 @@ public record PlacementGroup(long id, int tableCount, List<ShardPlacement> shard
     }
 
     PlacementGroup withTableCount(int count) {
-        return new PlacementGroup(id, count, shards);
+        return new PlacementGroup(id, count, shards, retainedWritesByTable);
+    }
+
+    PlacementGroup withShards(List<ShardPlacement> newShards) {
+        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable);
+    }
+
+    List<RetainedWrite> getRetainedWrites(long tableId) {
+        return retainedWritesByTable.getOrDefault(tableId, List.of());
+    }
+
+    PlacementGroup withRetainedWrites(long tableId, List<RetainedWrite> writes) {
+        PMap<Long, List<RetainedWrite>> retained = PersistentMaps.toSortedMap(retainedWritesByTable);
+        return new PlacementGroup(
+                id, tableCount, shards, writes.isEmpty() ? retained.minus(tableId) : retained.plus(tableId, writes));
     }
 }

@@ -6,7 +6,7 @@ import gangway.columnar.SqlState;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Removes the replicas of a dropped worker, unless a shard would lose a file or its last live source. */
+/** Removes the replicas of a dropped worker, unless a shard would lose a current file or its last live source. */
 record ReplicaRemoval(CatalogDraft draft, Worker worker, boolean ignoresLostFiles) {
     void removeReplicas() {
         for (PlacementGroup group : draft.groups.asMap().values()) {
@@ -24,6 +24,13 @@ record ReplicaRemoval(CatalogDraft draft, Worker worker, boolean ignoresLostFile
                 .filter(assignment -> assignment.workerIndex() != worker.index())
                 .toList();
         if (others.stream().noneMatch(other -> canReplace(other, removed, shard))) {
+            if (group.tableCount() == 0) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "cannot drop worker \"%s\" because shard %s of a dropped table that is still pinned has no other live replica"
+                                .formatted(worker.getName(), shard),
+                        "Drain the worker, or end the transactions that began before the table was dropped.");
+            }
             Table table = others.stream()
                     .flatMap(other -> findIncompleteTables(other, removed, shard))
                     .findFirst()
@@ -51,7 +58,9 @@ record ReplicaRemoval(CatalogDraft draft, Worker worker, boolean ignoresLostFile
     /** Returns the tables of which {@code other} needs a file before {@code removed} may go. */
     private Stream<Table> findIncompleteTables(Assignment other, Assignment removed, int shard) {
         return other.missingWriteIdsByTable().keySet().stream()
+                .filter(draft.tables.asMap()::containsKey)
                 .map(draft::requireTable)
+                .filter(table -> !other.isInSync(table, shard))
                 .filter(table -> !ignoresLostFiles
                         || table.writes().listWrites(shard).stream()
                                 .anyMatch(write ->

@@ -1,9 +1,9 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.Iterables;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.SqlException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +50,7 @@ final class StorageEditor {
             }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);
-                draft.groups.clearMissingWrites(table);
+                new RetentionEditor(draft).removeAllFiles(table);
                 draft.putTable(table.withData(
                                 WriteSet.createEmpty(table.definition().getShardCount()), Map.of(), draft.version)
                         .withHistory(WriteHistory.startAfter(draft.version)));
@@ -63,6 +63,8 @@ final class StorageEditor {
                             groupId, shardIndex, shard -> shard.assignWorkers(workerIndexes, draft.version));
                 }
             }
+            case CatalogChange.RetainFiles retention -> draft.retention = retention;
+            case CatalogChange.ReleaseFiles release -> new RetentionEditor(draft).releaseFiles(release);
             case CatalogChange.ReportFiles report -> new FileReportEditor(draft, report).applyReport();
         }
     }
@@ -86,7 +88,12 @@ final class StorageEditor {
                 throw violation;
             }
             files.add(file);
-            updateMissingFiles(table, write, file, placement, missingWorkers);
+            addMissingFile(table, file.shard(), write.writeId(), missingWorkers);
+        }
+        if (write.isCompaction()) {
+            Map<Long, BitSet> shardsByWriteId = WriteSet.findReplacedShards(files);
+            new RetentionEditor(draft)
+                    .removeFiles(table, input -> shardsByWriteId.getOrDefault(input.writeId(), new BitSet()));
         }
         Map<Integer, ColumnStatistics> statistics = TableStatistics.applyWrite(table, write);
         WriteFootprint footprint = write.footprint();
@@ -100,23 +107,14 @@ final class StorageEditor {
         draft.recordTableChange(table.getId(), /* removesFiles= */ write.isCompaction());
     }
 
-    /** Records that {@code missingWorkers} lack {@code file}, and that no replica needs the files that it replaces. */
-    private void updateMissingFiles(
-            Table table,
-            CatalogChange.AppendWrite write,
-            ShardWrite file,
-            ShardPlacement placement,
-            Set<Integer> missingWorkers) {
-        List<Long> replacedWriteIds = write.isCompaction() ? file.replacedWriteIds() : List.of();
-        if (missingWorkers.isEmpty()
-                && (replacedWriteIds.isEmpty() || Iterables.all(placement.assignments(), Assignment::isComplete))) {
-            return;
+    private void addMissingFile(Table table, int shard, long writeId, Set<Integer> missingWorkers) {
+        if (!missingWorkers.isEmpty()) {
+            draft.groups.mapAssignments(
+                    table.groupId(),
+                    shard,
+                    assignment -> missingWorkers.contains(assignment.workerIndex())
+                            ? assignment.addMissingWrites(table.getId(), List.of(writeId))
+                            : assignment);
         }
-        draft.groups.mapAssignments(table.groupId(), file.shard(), assignment -> {
-            Assignment current = assignment.removeMissingWrites(table.getId(), replacedWriteIds);
-            return missingWorkers.contains(assignment.workerIndex())
-                    ? current.addMissingWrites(table.getId(), List.of(write.writeId()))
-                    : current;
-        });
     }
 }

@@ -21,7 +21,8 @@ import java.util.List;
  * @param selectionAge for a compaction, the number of catalog versions between the selection of its inputs and its commit
  */
 public record Write(
-        long writeId, long commitVersion, long sequence, long[] shardBitmap, byte[] counts, long selectionAge) {
+        long writeId, long commitVersion, long sequence, long[] shardBitmap, byte[] counts, long selectionAge)
+        implements StoredWrite {
     private enum Field {
         ROW_COUNT,
         DELETED_ROW_COUNT,
@@ -58,11 +59,6 @@ public record Write(
     /** Returns the version of the earliest rewrite mark that applies to this write. A compaction has satisfied all before it. */
     long getMinMarkVersion() {
         return commitVersion - selectionAge;
-    }
-
-    boolean hasShard(int shard) {
-        int wordIndex = shard / Long.SIZE;
-        return wordIndex < shardBitmap.length && (shardBitmap[wordIndex] >>> shard & 1) != 0;
     }
 
     /** Returns the part of a shard for which {@link #hasShard} is true. */

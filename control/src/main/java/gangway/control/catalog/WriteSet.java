@@ -145,6 +145,17 @@ public final class WriteSet {
         return result;
     }
 
+    /** Returns, by write id, the shards in which the {@code files} of a compaction replace that write. */
+    static Map<Long, BitSet> findReplacedShards(List<ShardWrite> files) {
+        Map<Long, BitSet> shardsByWriteId = new HashMap<>();
+        for (ShardWrite file : files) {
+            for (Long replacedId : file.replacedWriteIds()) {
+                shardsByWriteId.computeIfAbsent(replacedId, _ -> new BitSet()).set(file.shard());
+            }
+        }
+        return shardsByWriteId;
+    }
+
     private ShardSummary getSummary(int shard) {
         if (isEmpty()) {
             return EMPTY_SHARD;
@@ -197,14 +208,7 @@ public final class WriteSet {
 
         /** Returns the position of the first segment that {@code files} replace in each shard. */
         Map<Integer, Long> copyUnreplacedSegments(List<ShardWrite> files) {
-            Map<Long, BitSet> replacedShardsByWriteId = new HashMap<>();
-            for (ShardWrite file : files) {
-                for (Long replacedId : file.replacedWriteIds()) {
-                    replacedShardsByWriteId
-                            .computeIfAbsent(replacedId, _ -> new BitSet())
-                            .set(file.shard());
-                }
-            }
+            Map<Long, BitSet> replacedShardsByWriteId = findReplacedShards(files);
             Map<Integer, Long> positionsByShard = new HashMap<>();
             for (Write write : contents.writes()) {
                 BitSet replacedShards = replacedShardsByWriteId.get(write.writeId());

@@ -1,5 +1,7 @@
 package gangway.control.manager;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.FluentIterable;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
@@ -7,9 +9,9 @@ import gangway.control.catalog.CopyProgress;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.ShardPlacement;
-import gangway.control.catalog.Table;
+import gangway.control.catalog.StoredTable;
+import gangway.control.catalog.StoredWrite;
 import gangway.control.catalog.Worker;
-import gangway.control.catalog.Write;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.StorageManifest.CopyTask;
 import gangway.control.protocol.StorageManifest.MissingFile;
@@ -69,7 +71,11 @@ final class CopyPlanner {
         for (Map.Entry<Long, Set<Long>> missing :
                 selectElements(replica.assignment().missingWriteIdsByTable().entrySet(), maxFileCount)) {
             Set<Long> writeIds = new HashSet<>(selectElements(missing.getValue(), maxFileCount - files.size()));
-            addFiles(replica, catalog.getTable(missing.getKey()), write -> writeIds.contains(write.writeId()), files);
+            addFiles(
+                    replica,
+                    requireNonNull(StoredTable.findTable(catalog, missing.getKey())),
+                    write -> writeIds.contains(write.writeId()),
+                    files);
         }
         return new CopyTask(files, null);
     }
@@ -77,14 +83,15 @@ final class CopyPlanner {
     private CopyTask planInitialCopy(IncompleteReplica replica, int maxFileCount) {
         List<MissingFile> files = new ArrayList<>();
         long throughTableId = replica.assignment().copiedThroughTableId();
-        Iterator<Table> tables = catalog.listTablesAfter(throughTableId).iterator();
+        Iterator<StoredTable> tables =
+                StoredTable.listTablesAfter(catalog, throughTableId).iterator();
         for (int count = 0;
                 count < MAX_VISITED_TABLE_COUNT && files.size() < maxFileCount && tables.hasNext();
                 count++) {
-            Table table = tables.next();
-            throughTableId = table.getId();
-            if (table.groupId() == replica.group().id()) {
-                addFiles(replica, table, write -> replica.assignment().isUncopied(table.getId(), write), files);
+            StoredTable table = tables.next();
+            throughTableId = table.id();
+            if (table.group().id() == replica.group().id()) {
+                addFiles(replica, table, write -> replica.assignment().isUncopied(table.id(), write), files);
             }
         }
         return new CopyTask(
@@ -94,18 +101,18 @@ final class CopyPlanner {
     }
 
     private void addFiles(
-            IncompleteReplica replica, Table table, Predicate<Write> isSelected, List<MissingFile> files) {
-        for (Write write : table.writes().listWrites(replica.shard())) {
+            IncompleteReplica replica, StoredTable table, Predicate<StoredWrite> isSelected, List<MissingFile> files) {
+        for (StoredWrite write : table.listWrites(replica.shard())) {
             if (isSelected.test(write)) {
                 files.add(new MissingFile(
-                        new FileId(table.getId(), replica.shard(), write.writeId()),
-                        listSources(replica.group().shards().get(replica.shard()), table.getId(), write)));
+                        new FileId(table.id(), replica.shard(), write.writeId()),
+                        listSources(replica.group().shards().get(replica.shard()), table.id(), write)));
             }
         }
     }
 
     /** Each destination starts at a different replica, which spreads the copies of a replicated table. */
-    private List<String> listSources(ShardPlacement shard, long tableId, Write write) {
+    private List<String> listSources(ShardPlacement shard, long tableId, StoredWrite write) {
         List<String> addresses = new ArrayList<>();
         List<Assignment> sources = shard.assignments();
         for (int offset = 0; offset < sources.size() && addresses.size() < MAX_SOURCE_COUNT; offset++) {

@@ -5,9 +5,10 @@ import com.google.common.primitives.ImmutableLongArray;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ChangeQueue;
 import gangway.control.catalog.FileId;
+import gangway.control.catalog.RetainedWrite;
 import gangway.control.catalog.ShardPlacement;
-import gangway.control.catalog.Table;
-import gangway.control.catalog.Write;
+import gangway.control.catalog.StoredTable;
+import gangway.control.catalog.StoredWrite;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.StorageManifest.FilePins;
@@ -86,7 +87,7 @@ final class ManifestBuilder {
         Iterator<Long> remaining = tableIds.iterator();
         for (int itemCount = 0; itemCount < MAX_ITEM_COUNT && remaining.hasNext(); ) {
             long tableId = remaining.next();
-            Table table = catalog.tables().get(tableId);
+            StoredTable table = StoredTable.findTable(catalog, tableId);
             TableFiles files = table == null ? new TableFiles(tableId, List.of()) : listFiles(table);
             tables.put(tableId, files);
             itemCount += countItems(files);
@@ -96,40 +97,45 @@ final class ManifestBuilder {
 
     private TableRange listTablesAfter(long afterTableId) {
         int itemCount = 0;
-        for (Table table : catalog.listTablesAfter(afterTableId)) {
+        for (StoredTable table : StoredTable.listTablesAfter(catalog, afterTableId)) {
             TableFiles files = listFiles(table);
             if (!files.shards().isEmpty()) {
-                tables.put(table.getId(), files);
+                tables.put(table.id(), files);
             }
             itemCount += countItems(files);
             if (itemCount >= MAX_ITEM_COUNT) {
-                return new TableRange(afterTableId, table.getId());
+                return new TableRange(afterTableId, table.id());
             }
         }
         return new TableRange(afterTableId, Long.MAX_VALUE);
     }
 
-    private TableFiles listFiles(Table table) {
-        if (table.writes().isEmpty()) {
-            return new TableFiles(table.getId(), List.of());
+    private TableFiles listFiles(StoredTable table) {
+        if (table.isEmpty()) {
+            return new TableFiles(table.id(), List.of());
         }
         List<ShardFiles> files = new ArrayList<>();
-        List<ShardPlacement> shards = catalog.getPlacement(table);
+        List<ShardPlacement> shards = table.group().shards();
         for (PlacementIndex.ShardAssignment replica : placement.listAssignments(shards, workerIndex)) {
             ImmutableLongArray.Builder stored = ImmutableLongArray.builder();
             ImmutableLongArray.Builder missing = ImmutableLongArray.builder(0);
-            List<Write> shardWrites = table.writes().listWrites(replica.shard());
-            for (Write write : shardWrites) {
-                (replica.assignment().hasFile(table.getId(), write) ? stored : missing).add(write.writeId());
+            ImmutableLongArray.Builder retained = ImmutableLongArray.builder(0);
+            List<StoredWrite> shardWrites = table.listWrites(replica.shard());
+            for (StoredWrite write : shardWrites) {
+                (replica.assignment().hasFile(table.id(), write) ? stored : missing).add(write.writeId());
+                if (write instanceof RetainedWrite) {
+                    retained.add(write.writeId());
+                }
             }
             if (!shardWrites.isEmpty()) {
                 files.add(new ShardFiles(
                         replica.shard(),
                         stored.build().toArray(),
-                        missing.build().toArray()));
+                        missing.build().toArray(),
+                        retained.build().toArray()));
             }
         }
-        return new TableFiles(table.getId(), files);
+        return new TableFiles(table.id(), files);
     }
 
     private static int countItems(TableFiles table) {

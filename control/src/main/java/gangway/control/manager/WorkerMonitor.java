@@ -38,11 +38,13 @@ final class WorkerMonitor {
     private final BitSet stalledWorkers = new BitSet();
     private final RepairScheduler repairs;
     private final RecoveredFiles recoveredFiles;
+    private final RetentionMonitor retention;
 
     WorkerMonitor(ManagerContext context, Executor backgroundExecutor) {
         this.context = context;
         repairs = new RepairScheduler(context, backgroundExecutor);
         recoveredFiles = new RecoveredFiles(context);
+        retention = new RetentionMonitor(context);
     }
 
     void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
@@ -102,6 +104,7 @@ final class WorkerMonitor {
                 worker -> timeMillis - heardAtMillis.get(worker.index()) >= Timeouts.WORKER_TIMEOUT_MILLIS,
                 worker -> "no heartbeat for " + (timeMillis - heardAtMillis.get(worker.index())) + " ms");
         proposeChanges(repairs.pollRepairs(() -> findFailures(timeMillis), timeMillis));
+        proposeChanges(retention.pollReleases(timeMillis));
     }
 
     private @Nullable String findRefusal(ManagerMessage.Heartbeat heartbeat, @Nullable Worker registration) {

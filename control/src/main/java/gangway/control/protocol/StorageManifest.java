@@ -33,8 +33,12 @@ public record StorageManifest(
 
     public record TableFiles(long tableId, List<ShardFiles> shards) {}
 
-    /** The files that the catalog records as stored on the worker, and those that the worker has yet to copy. */
-    public record ShardFiles(int shard, long[] storedWriteIds, long[] missingWriteIds) {}
+    /**
+     * The files that the catalog records as stored on the worker, and those that the worker has yet to copy.
+     *
+     * @param retainedWriteIds those of either kind that only a pinned version lists
+     */
+    public record ShardFiles(int shard, long[] storedWriteIds, long[] missingWriteIds, long[] retainedWriteIds) {}
 
     /** The table ids above {@code afterTableId}, up to and including {@code throughTableId}. */
     public record TableRange(long afterTableId, long throughTableId) {

@@ -9,6 +9,7 @@ import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.StorageLimits;
+import gangway.control.catalog.VersionPins;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.catalog.WriteValidator;
@@ -216,6 +217,11 @@ public final class ClusterStateMachine {
         return Lists.transform(pins.listPins(), SnapshotPins.Pin::stateIndex);
     }
 
+    public VersionPins getVersionPins() {
+        return new VersionPins(
+                catalog.version(), Set.copyOf(Lists.transform(pins.listPins(), SnapshotPins.Pin::catalogVersion)));
+    }
+
     public ReadResult readState(ReadRequest request) {
         return prepareRead(request).get();
     }
@@ -387,6 +393,7 @@ public final class ClusterStateMachine {
     private void commitTransaction(int coordinatorId, Command.CommitTransaction commit) {
         tickets.requests.expireCommits();
         List<CatalogChange> changes = appendHistoryTrims(commit);
+        prependRetention(changes);
         Catalog newCatalog;
         try {
             validateTransaction(commit);
@@ -437,6 +444,22 @@ public final class ClusterStateMachine {
             }
         }
         return changes;
+    }
+
+    /** Makes a commit that may remove files retain the pinned ones. */
+    private void prependRetention(List<CatalogChange> changes) {
+        var retention = new CatalogChange.RetainFiles(pins.getNewestCatalogVersion());
+        if (context.ruleVersion > 1
+                && !retention.equals(CatalogChange.RetainFiles.NONE)
+                && Iterables.any(changes, ClusterStateMachine::mayRemoveFiles)) {
+            changes.addFirst(retention);
+        }
+    }
+
+    private static boolean mayRemoveFiles(CatalogChange change) {
+        return change instanceof CatalogChange.TruncateTable
+                || change instanceof CatalogChange.DropRelation
+                || (change instanceof CatalogChange.AppendWrite write && write.isCompaction());
     }
 
     private void validateTransaction(Command.CommitTransaction commit) {

@@ -24,12 +24,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Deletes the files that nothing can read any more.
  *
  * <p>A write id is the index of the write's grant. A file can therefore be part only of the states between its write id
- * and the first manifest without it, and only a reader of its table at one of those indexes pins it.
+ * and the first manifest without it, and only a reader of its table at one of those indexes pins it. A retained
+ * file counts as absent from the manifest, so that later readers do not pin it, but it stays until the catalog has released it.
  *
  * <p>A file from before a forced recovery may be needed wherever it lies, so it also waits for the leader's release.
  */
@@ -65,10 +67,12 @@ final class FileCollector {
             return listedTableIds;
         }
         Set<FileId> releasedFiles = Set.copyOf(manifest.releasedFiles());
+        Set<FileId> retainedFiles = listFiles(manifest, ShardFiles::retainedWriteIds);
         Set<Long> collectableTableIds = new TreeSet<>();
         unreferencedFilesByTable.forEach((tableId, sinceIndexes) -> {
             for (FileId file : findUnpinnedFiles(tableId, sinceIndexes, pins)) {
-                if (precedesRecovery(file, manifest) && !releasedFiles.contains(file)) {
+                if (retainedFiles.contains(file)
+                        || (precedesRecovery(file, manifest) && !releasedFiles.contains(file))) {
                     continue;
                 }
                 if (listedTableIds.contains(tableId)) {
@@ -137,17 +141,15 @@ final class FileCollector {
         if (comparedRange != null) {
             ranges.add(comparedRange);
         }
-        Set<FileId> referencedFiles = new HashSet<>();
+
         for (TableFiles table : manifest.tables()) {
             if (comparedRange == null || !comparedRange.containsTable(table.tableId())) {
                 ranges.add(new TableRange(table.tableId() - 1, table.tableId()));
             }
-            for (ShardFiles shard : table.shards()) {
-                for (long writeId : Longs.concat(shard.storedWriteIds(), shard.missingWriteIds())) {
-                    referencedFiles.add(new FileId(table.tableId(), shard.shard(), writeId));
-                }
-            }
         }
+        Set<FileId> referencedFiles =
+                listFiles(manifest, shard -> Longs.concat(shard.storedWriteIds(), shard.missingWriteIds()));
+        referencedFiles.removeAll(listFiles(manifest, ShardFiles::retainedWriteIds));
         Set<Long> openWriteIds = new HashSet<>(manifest.writes().openWriteIds());
         Map<Long, Map<FileId, Long>> found = new TreeMap<>();
         for (TableRange range : ranges) {
@@ -167,6 +169,18 @@ final class FileCollector {
         }
         unreferencedFilesByTable.putAll(found);
         return found.keySet();
+    }
+
+    private static Set<FileId> listFiles(StorageManifest manifest, Function<ShardFiles, long[]> getWriteIds) {
+        Set<FileId> files = new HashSet<>();
+        for (TableFiles table : manifest.tables()) {
+            for (ShardFiles shard : table.shards()) {
+                for (long writeId : getWriteIds.apply(shard)) {
+                    files.add(new FileId(table.tableId(), shard.shard(), writeId));
+                }
+            }
+        }
+        return files;
     }
 
     private List<FileId> findUnpinnedFiles(long tableId, Map<FileId, Long> sinceIndexes, FilePins pins) {

@@ -20,7 +20,7 @@ public final class SegmentFetcher {
 
     /**
      * Reads a file of the version {@code pinned} from one replica, or returns null if {@code replicaIndex} is beyond the last.
-     * A file that {@code latest} still has may have moved, and one that it lacks is only where it was.
+     * A replica that is in sync with either version may have the file.
      */
     public @Nullable CompletableFuture<ReadChunk.Chunk> fetchChunk(
             Catalog pinned, Catalog latest, ReadChunk request, int replicaIndex) {

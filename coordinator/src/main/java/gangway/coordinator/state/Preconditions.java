@@ -133,6 +133,8 @@ public final class Preconditions {
             case CatalogChange.AppendWrite _,
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.TrimHistory _,
+                    CatalogChange.RetainFiles _,
+                    CatalogChange.ReleaseFiles _,
                     CatalogChange.AssignShard _,
                     CatalogChange.ReportFiles _,
                     CatalogChange.RegisterWorker _,
