@@ -41,8 +41,10 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Without it, the command only reports what may be lost.")
     private boolean acceptsDataLoss;
 
-@Option(names = "--whole-log", description = "Includes the entries that are omitted if the manager stopped while it caught up.")
-private boolean usesWholeLog;
+    @Option(
+            names = "--whole-log",
+            description = "Includes the entries that are omitted if the manager stopped while it caught up.")
+    private boolean usesWholeLog;
 
     @Override
     public Integer call() throws IOException {

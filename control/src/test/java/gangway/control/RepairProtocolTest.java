@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repairs and drains beside full disks, lost files, open writes and snapshots. */
 final class RepairProtocolTest {
@@ -237,19 +236,37 @@ final class RepairProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "VE2: a commit does not count a restarted worker that has kept its files",
-            withExceptions = AssertionError.class)
     void commitsAWriteAfterTheOnlyWorkerOfTheSecondHostHasRestarted() {
         startCluster("a", "a", "b");
         long writeId = openWrite();
         CatalogChange write = storeFiles(TABLE_ID, writeId, false);
-        StorageWorker restartedWorker = new StorageWorker(fixture, "worker-2", "b");
+        restartWorkerOfSecondHost(getWorker(2).getBootId());
+        restartWorkerOfSecondHost(getWorker(2).getBootId());
+
+        commitWrite(write, writeId);
+    }
+
+    @ParameterizedTest(name = "hasOldInventory={0}")
+    @ValueSource(booleans = {true, false})
+    void doesNotCountAWorkerThatHasCrashedSinceTheWrite(boolean hasOldInventory) {
+        startCluster("a", "a", "b");
+        Long firstBootId = getWorker(2).getBootId();
+        restartWorkerOfSecondHost(firstBootId);
+        long writeId = openWrite();
+        CatalogChange write = storeFiles(TABLE_ID, writeId, false);
+
+        restartWorkerOfSecondHost(hasOldInventory ? firstBootId : null);
+        restartWorkerOfSecondHost(getWorker(2).getBootId());
+
+        requestCommit(write, writeId);
+        assertThat(getLastError().message()).contains("is durable on 2 of 3 replicas");
+    }
+
+    private void restartWorkerOfSecondHost(Long intactBootId) {
+        StorageWorker restartedWorker = new StorageWorker(fixture, "worker-2", "b", intactBootId);
         restartedWorker.files.addAll(getWorker(2).files);
         fixture.storageWorkers.put("worker-2", restartedWorker);
         fixture.advanceTime(3_000);
-
-        commitWrite(write, writeId);
     }
 
     private void startCluster(String... hosts) {
@@ -335,9 +352,13 @@ final class RepairProtocolTest {
     }
 
     private void commitWrite(CatalogChange write, long writeId) {
+        requestCommit(write, writeId);
+        assertThat(getLastError()).isNull();
+    }
+
+    private void requestCommit(CatalogChange write, long writeId) {
         coordinator.performEffects(coordinator.controller.commitTransaction(
                 coordinator.controller.allocateId(), List.of(write), List.of(writeId)));
-        assertThat(getLastError()).isNull();
     }
 
     /** Checks that each shard has {@code minCount} readable replicas, and that each readable replica has its files. */

@@ -36,6 +36,7 @@ final class StorageWorker implements FileStore {
 
     private final ControlFixture fixture;
     private final String name;
+    private final WorkerIdentity identity;
     private final WorkerController controller;
     private final StorageReconciler reconciler = new StorageReconciler(
             this, (grantIndex, tableId) -> readTableIdsByGrant.getOrDefault(grantIndex, tableId) == tableId);
@@ -46,10 +47,18 @@ final class StorageWorker implements FileStore {
     }
 
     StorageWorker(ControlFixture fixture, String name, String host) {
+        this(fixture, name, host, null);
+    }
+
+    StorageWorker(ControlFixture fixture, String name, String host, Long intactBootId) {
         this.fixture = fixture;
         this.name = name;
-        controller = new WorkerController(
-                new WorkerIdentity(name, fixture.getNowMillis(), name, host, 64, 1), 0, List.of("manager"));
+        identity = new WorkerIdentity(name, fixture.getNowMillis(), name, host, 64, 1).withIntactBootId(intactBootId);
+        controller = new WorkerController(identity, 0, List.of("manager"));
+    }
+
+    long getBootId() {
+        return identity.bootId();
     }
 
     void onMessage(WorkerMessage message) {

@@ -45,6 +45,7 @@ public final class WorkerNode implements AutoCloseable {
     private final NodeTimer positionTimer = new NodeTimer("position-writer");
 
     private final Runnable storePosition;
+    private final Runnable storeInventory;
     private final RpcEndpoint endpoint;
     private final SegmentStore store;
     private final SegmentTransfer transfer;
@@ -72,13 +73,16 @@ public final class WorkerNode implements AutoCloseable {
         maintenance =
                 new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation, this::mayReadTable);
 
+        InventoryFile inventory = new InventoryFile(directory.resolve("inventory"));
         WorkerIdentity identity = new WorkerIdentity(
-                config.name(),
-                new SecureRandom().nextLong(),
-                endpoint.getLocalAddress().toString(),
-                config.advertisedHost(),
-                options.threadCapacity(),
-                options.coreCount());
+                        config.name(),
+                        new SecureRandom().nextLong(),
+                        endpoint.getLocalAddress().toString(),
+                        config.advertisedHost(),
+                        options.threadCapacity(),
+                        options.coreCount())
+                .withIntactBootId(inventory.findIntactBootId(store.listSegments()));
+        storeInventory = () -> inventory.storeInventory(identity.bootId(), store.listSegments());
         PositionFile positionFile = new PositionFile(directory.resolve("position"));
         WorkerController controller = new WorkerController(
                 identity,
@@ -160,6 +164,7 @@ public final class WorkerNode implements AutoCloseable {
         storePosition.run();
         maintenance.close();
         transfer.close();
+        storeInventory.run();
         store.close();
         threads.close();
     }

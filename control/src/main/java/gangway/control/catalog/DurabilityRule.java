@@ -35,8 +35,8 @@ final class DurabilityRule {
         Set<Integer> missingWorkers = Set.of();
         for (Assignment assignment : placement.assignments()) {
             int workerIndex = assignment.workerIndex();
-            // A worker that has restarted since the write began may have lost its disk after the fsync.
-            if (!reportedWorkers.get(workerIndex) || workers.get(workerIndex).registrationIndex() >= writeId) {
+            // A worker that has crashed since the write began may have lost its disk after the fsync.
+            if (!reportedWorkers.get(workerIndex) || workers.get(workerIndex).durableSinceIndex() >= writeId) {
                 missingWorkers = PersistentMaps.toSortedSet(missingWorkers).plus(workerIndex);
             }
         }

@@ -192,7 +192,13 @@ final class MembershipEditor {
     }
 
     private void updateWorker(Worker worker, boolean isAlive, Worker.Membership membership) {
-        draft.putWorker(new Worker(worker.index(), worker.identity(), worker.registrationIndex(), isAlive, membership));
+        draft.putWorker(new Worker(
+                worker.index(),
+                worker.identity(),
+                worker.registrationIndex(),
+                isAlive,
+                membership,
+                worker.durableSinceIndex()));
     }
 
     private void checkActiveWorkerRemains(String removedName) {

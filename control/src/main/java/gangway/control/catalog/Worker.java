@@ -6,9 +6,24 @@ import java.util.List;
  * A worker and its latest registration.
  *
  * @param index dense, from 0, and stable across boots
+ * @param durableSinceIndex the latest registration before which the worker may have lost files
  */
 public record Worker(
-        int index, WorkerIdentity identity, long registrationIndex, boolean isAlive, Membership membership) {
+        int index,
+        WorkerIdentity identity,
+        long registrationIndex,
+        boolean isAlive,
+        Membership membership,
+        long durableSinceIndex) {
+    public Worker {
+        // A worker that was stored without this component decodes it as 0.
+        durableSinceIndex = durableSinceIndex == 0 ? registrationIndex : durableSinceIndex;
+    }
+
+    public Worker(int index, WorkerIdentity identity, long registrationIndex, boolean isAlive, Membership membership) {
+        this(index, identity, registrationIndex, isAlive, membership, registrationIndex);
+    }
+
     /** The stages of a worker's removal. */
     public enum Membership {
         ACTIVE,

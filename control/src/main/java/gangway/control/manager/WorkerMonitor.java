@@ -140,7 +140,7 @@ final class WorkerMonitor {
                         needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
                         state.getHistory().getPosition(),
                         state.listOpenWriteIds().stream()
-                                .filter(writeId -> writeId > worker.registrationIndex())
+                                .filter(writeId -> writeId > worker.durableSinceIndex())
                                 .min(Long::compare)
                                 .orElse(Long.MAX_VALUE)));
         ManifestRequest request = heartbeat.manifestRequest();

@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -367,7 +368,13 @@ public final class ClusterStateMachine {
                 identity,
                 context.stateIndex,
                 true,
-                previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous));
+                previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous),
+                previous != null
+                                && Objects.equals(
+                                        identity.intactBootId(),
+                                        previous.identity().bootId())
+                        ? previous.durableSinceIndex()
+                        : context.stateIndex);
         // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
         addToLedger(worker, context.stateIndex);
         if (previous != null) {

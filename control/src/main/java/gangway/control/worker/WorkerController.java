@@ -176,8 +176,8 @@ public final class WorkerController {
     }
 
     /**
-     * Returns whether a write from before the latest check may be open. Its commit would not count this worker after a
-     * restart. {@link #startStop} starts a check, and so does the end of a wait longer than {@code STOP_CHECK_VALIDITY_MILLIS}.
+     * Returns whether a write from before the latest check may be open. It may have further files to store on this
+     * worker. {@link #startStop} starts a check, and so does the end of a wait longer than {@code STOP_CHECK_VALIDITY_MILLIS}.
      * Returns false while the managers are silent, so that a worker can stop without them.
      */
     public boolean hasOpenWrite(long nowMillis) {

@@ -2,6 +2,7 @@ package gangway.worker.replica;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.worker.FileStore;
@@ -46,6 +47,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private static final Duration SCRUB_TIME = Duration.ofMillis(5);
 
     private static final Duration SCRUB_TIME_AFTER_DAMAGE = Duration.ofSeconds(1);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final SegmentStore store;
     private final SegmentTransfer transfer;
@@ -116,6 +118,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     public void close() {
         reconciliationThread.shutdownNow();
         repairThreads.shutdown();
+        // A deletion in progress would invalidate the inventory of a planned stop.
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(reconciliationThread, CLOSE_TIMEOUT)) {
+            LOG.warn("The reconciliation of files has not ended after {} s", CLOSE_TIMEOUT.toSeconds());
+        }
     }
 
     /** After a failure the copies fail too, which the managers must learn. */
