@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class VectorBuilder {
     private static final int ESTIMATED_OBJECT_BYTES = 48;
     private static final int MIN_PREFETCHED_BYTES = 4 << 20;
+    /** Holds the text of any ordinary batch. */
+    private static final int MIN_SPARE_BYTES = 2 << 20;
+
     private static final long[] NO_LONGS = {};
     private static final double[] NO_DOUBLES = {};
     private static final byte[] NO_BYTES = {};
@@ -88,6 +91,17 @@ public final class VectorBuilder {
                 + 2L * Long.BYTES * intervals.micros().length
                 + bytes.length
                 + nulls.length;
+    }
+
+    /**
+     * Returns the size of a large text buffer that the next batch may outgrow, and otherwise 0. That array stays live while it
+     * is copied to one of twice its size.
+     */
+    public long getGrowthBytes() {
+        return bytes.length > MIN_SPARE_BYTES
+                        && bytes.length - offsets[rowCount] < Math.max(MIN_SPARE_BYTES, bytes.length / 16)
+                ? bytes.length
+                : 0;
     }
 
     public void appendNull() {

@@ -161,6 +161,33 @@ final class MemoryAccountingTest {
     }
 
     @Test
+    void retainsNoKeysOfASpilledGroupTable() {
+        host.memory.softLimit = 200 << 20;
+        List<Long> unreservedSizes = new ArrayList<>();
+        long initialBytes = measureLiveBytes();
+        host.memory.requestListener =
+                () -> unreservedSizes.add(measureLiveBytes() - initialBytes - host.memory.usedBytes);
+
+        groupLongKeys(PlanNode.Aggregate.Step.SINGLE);
+
+        assertThat(Collections.max(unreservedSizes)).isLessThan(16L << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {72 << 20, 88 << 20, 104 << 20})
+    void doublesTheKeyBufferOnlyIfBothArraysFit(long softLimit) {
+        host.memory.softLimit = softLimit;
+        List<Long> liveSizes = new ArrayList<>();
+        long initialBytes = measureLiveBytes();
+        host.memory.requestListener = () -> liveSizes.add(measureLiveBytes() - initialBytes);
+
+        groupLongKeys(PlanNode.Aggregate.Step.PARTIAL);
+
+        // The previous array, of half the size, was live during the copy. Batch buffers take under 8 MiB.
+        assertThat((Collections.max(liveSizes) - (8 << 20)) * 3 / 2).isLessThan(softLimit);
+    }
+
+    @Test
     void reportsRowsAndTimeOfEachOperator() {
         PlanNode filter =
                 new PlanNode.Filter(addIds(5000), new Comparison(ComparisonOperator.LESS, ID, createConstant(70)));
@@ -169,6 +196,22 @@ final class MemoryAccountingTest {
 
         assertThat(host.operators).extracting(OperatorStatistics::rowCount).containsExactly(9L, 70L, 70L, 5000L);
         assertThat(host.operators).allMatch(operator -> operator.runningNanos() > 0);
+    }
+
+    /** Groups 1,000 distinct keys of 200 KB, which arrive in batches of 1 MB. */
+    private void groupLongKeys(PlanNode.Aggregate.Step step) {
+        Expression text = new ColumnReference(0, DataType.TEXT);
+        PlanNode rows = new PlanNode.ProjectSet(
+                host.addTable(List.of(DataType.TEXT), List.of(List.of("x".repeat(200_000)))),
+                List.of((Expression.Call) FunctionRegistry.resolveFunction(
+                        "generate_series", List.of(createConstant(1000), createConstant(1999)))));
+        Expression key = FunctionRegistry.resolveOperator("||", text, new ColumnReference(1, DataType.BIGINT));
+        PlanNode distinct =
+                new PlanNode.Aggregate(new PlanNode.Project(rows, List.of(key)), step, List.of(0), List.of());
+
+        assertThat(host.runPlan(new PlanNode.Project(
+                        distinct, List.of(FunctionRegistry.resolveFunction("length", List.of(text))))))
+                .isEqualTo(Collections.nCopies(1000, List.of(200_004L)));
     }
 
     private PlanNode addIds(int rowCount) {

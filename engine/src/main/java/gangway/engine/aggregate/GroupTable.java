@@ -185,7 +185,7 @@ final class GroupTable {
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
     boolean tryReserveMemory() {
-        long byteCount = 2 * getGroupBytes();
+        long byteCount = 2 * getGroupBytes() + keys.getGrowthBytes();
         for (CollectedValues values : valueSets) {
             byteCount += values.getRetainedBytes() + values.getSpareBytes();
         }

@@ -48,7 +48,7 @@ final class BuildColumn {
     private @Nullable Dictionary lastDictionary;
 
     /** The dictionary of the latest batches, kept or not, and their row count. */
-    private @Nullable Dictionary seenDictionary;
+    private long seenDictionaryId = Dictionary.NO_ID;
 
     private long seenRowCount;
     private long[] widenedCodes = {};
@@ -138,8 +138,8 @@ final class BuildColumn {
 
     /** The table copies a kept dictionary once, which must cost little more than copying the rows that have used it so far. */
     private boolean shouldKeep(Dictionary dictionary, int rowCount) {
-        seenRowCount = rowCount + (dictionary.equals(seenDictionary) ? seenRowCount : 0);
-        seenDictionary = dictionary;
+        seenRowCount = rowCount + (dictionary.getId() == seenDictionaryId ? seenRowCount : 0);
+        seenDictionaryId = dictionary.getId();
         return dictionary.equals(lastDictionary)
                 || dictionary.getSize() <= 2 * seenRowCount
                 || (lastDictionary == null

@@ -8,7 +8,6 @@ import gangway.columnar.Vector;
 import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.key.KeyFinder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Looks up each entry of a text key's dictionary once, for the first row that uses it. Confined to one driver. */
 final class DictionaryFinder implements KeyFinder {
@@ -21,9 +20,9 @@ final class DictionaryFinder implements KeyFinder {
     private static final int NOT_CACHED = -2;
 
     private final KeyFinder finder;
-    private @Nullable Dictionary dictionary;
+    private long dictionaryId = Dictionary.NO_ID;
 
-    /** The rows that must still use {@link #dictionary} before {@link #idByEntry} is valid. */
+    /** The rows that must still use that dictionary before {@link #idByEntry} is valid. */
     private int remainingRowCount;
 
     private int[] idByEntry = {};
@@ -63,8 +62,8 @@ final class DictionaryFinder implements KeyFinder {
 
     /** Returns whether {@link #idByEntry} belongs to {@code current}. */
     private boolean prepareIds(Dictionary current, int rowCount) {
-        if (!current.equals(dictionary)) {
-            dictionary = current;
+        if (current.getId() != dictionaryId) {
+            dictionaryId = current.getId();
             remainingRowCount = Math.ceilDiv(current.getSize(), MAX_ENTRIES_PER_ROW);
         }
         if (remainingRowCount > 0 && current.getSize() <= MAX_ENTRY_COUNT) {

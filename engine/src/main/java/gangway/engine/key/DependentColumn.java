@@ -11,7 +11,6 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.vector.Selections;
 import gangway.engine.vector.TextVectors;
-import org.jspecify.annotations.Nullable;
 
 /** The value that one column of a {@link DependentKeyTable} has in each key. Not thread-safe. */
 final class DependentColumn {
@@ -24,7 +23,7 @@ final class DependentColumn {
     /** Changes in its upper half whenever entry indexes start to refer to other strings. */
     private long sourceTag;
 
-    private @Nullable Dictionary dictionary;
+    private long dictionaryId = Dictionary.NO_ID;
 
     DependentColumn(DataType type) {
         values = new VectorBuilder(type);
@@ -38,9 +37,11 @@ final class DependentColumn {
         if (values.getType().getRepresentation() != TypeKind.Representation.TEXT) {
             return;
         }
-        Dictionary nextDictionary = column instanceof DictionaryVector encoded ? encoded.dictionary() : null;
-        if (nextDictionary == null || !nextDictionary.equals(dictionary)) {
-            dictionary = nextDictionary;
+        long nextDictionaryId = column instanceof DictionaryVector encoded
+                ? encoded.dictionary().getId()
+                : Dictionary.NO_ID;
+        if (nextDictionaryId == Dictionary.NO_ID || nextDictionaryId != dictionaryId) {
+            dictionaryId = nextDictionaryId;
             sourceTag += 1L << Integer.SIZE;
         }
         equalEntries = Longs.ensureCapacity(equalEntries, firstId + count, firstId);
@@ -85,6 +86,10 @@ final class DependentColumn {
 
     long getRetainedBytes() {
         return values.getRetainedBytes() + (long) Long.BYTES * equalEntries.length;
+    }
+
+    long getGrowthBytes() {
+        return values.getGrowthBytes();
     }
 
     private boolean matchesStrings(TextVector strings, Vector column, int[] ids, int rowCount) {

@@ -95,6 +95,15 @@ final class DependentKeyTable implements KeyNumbering {
         return retainedBytes;
     }
 
+    @Override
+    public long getGrowthBytes() {
+        long growthBytes = table.getGrowthBytes();
+        for (DependentColumn dependent : dependents) {
+            growthBytes = Math.max(growthBytes, dependent.getGrowthBytes());
+        }
+        return growthBytes;
+    }
+
     private boolean tryInsertByFirstColumn(Vector[] keys, int rowCount, int[] ids) {
         int firstNewId = getKeyCount();
         table.insertKeys(new Vector[] {keys[0]}, rowCount, ids);

@@ -32,4 +32,9 @@ public interface KeyEncoder {
     default long getRetainedBytes() {
         return 0;
     }
+
+    /** See {@link KeyNumbering#getGrowthBytes}. */
+    default long getGrowthBytes() {
+        return 0;
+    }
 }

@@ -32,4 +32,7 @@ public sealed interface KeyNumbering permits KeyTable, DependentKeyTable {
     void clear();
 
     long getRetainedBytes();
+
+    /** Returns the bytes that the next insertion may need beyond twice the retained ones, while it copies text buffers. */
+    long getGrowthBytes();
 }

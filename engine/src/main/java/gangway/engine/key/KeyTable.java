@@ -146,6 +146,15 @@ public final class KeyTable implements KeyNumbering {
     }
 
     @Override
+    public long getGrowthBytes() {
+        long growthBytes = 0;
+        for (KeyEncoder encoder : encoders) {
+            growthBytes = Math.max(growthBytes, encoder.getGrowthBytes());
+        }
+        return growthBytes;
+    }
+
+    @Override
     public KeyFinder createFinder() {
         return new Finder();
     }

@@ -106,6 +106,10 @@ final class StringTable {
         return builder.getRetainedBytes() + (long) Long.BYTES * slots.length;
     }
 
+    long getGrowthBytes() {
+        return builder.getGrowthBytes();
+    }
+
     private void reserveSlots(int stringCount) {
         // A small table is kept sparse, because each collision is a mispredicted branch.
         int slotCount = Math.max(2 * stringCount, (int) Math.min(MAX_SPARSE_SLOT_COUNT, 8L * getSize()));

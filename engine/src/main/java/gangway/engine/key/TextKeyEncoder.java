@@ -24,7 +24,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     private int[] hashes = {};
     private int[] matches = {};
     private int[] newEntries = {};
-    private @Nullable Dictionary inputDictionary;
+    private long inputDictionaryId = Dictionary.NO_ID;
     private long inputDictionaryRowCount;
     private boolean isCacheValid;
     /** Whether each entry of the input dictionary has its own index as its code. */
@@ -95,10 +95,15 @@ public final class TextKeyEncoder implements KeyEncoder {
         return strings.getRetainedBytes() + (long) Integer.BYTES * codeByEntry.length;
     }
 
+    @Override
+    public long getGrowthBytes() {
+        return strings.getGrowthBytes();
+    }
+
     /** Returns whether enough rows have used {@code dictionary} to pay for a cache of its entries. */
     private boolean prepareCache(Dictionary dictionary, int rowCount) {
-        if (!dictionary.equals(inputDictionary)) {
-            inputDictionary = dictionary;
+        if (dictionary.getId() != inputDictionaryId) {
+            inputDictionaryId = dictionary.getId();
             inputDictionaryRowCount = 0;
             isCacheValid = false;
             isIdentity = false;

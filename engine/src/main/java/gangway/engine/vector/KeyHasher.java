@@ -12,7 +12,6 @@ import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link KeyHash} of the key columns of each row. Not thread-safe. */
 public final class KeyHasher {
@@ -70,15 +69,15 @@ public final class KeyHasher {
     private static final class DictionaryHashes {
         private static final int MAX_ENTRY_COUNT = 1 << 16;
 
-        private @Nullable Dictionary dictionary;
+        private long dictionaryId = Dictionary.NO_ID;
         private long unpaidEntryCount;
         private long[] entryHashes = {};
 
         /** Returns false while too few rows have used the dictionary to pay for hashing all its entries. */
         boolean tryHashRows(DictionaryVector column, int rowCount, long[] target) {
             int size = column.dictionary().getSize();
-            if (!column.dictionary().equals(dictionary)) {
-                dictionary = column.dictionary();
+            if (column.dictionary().getId() != dictionaryId) {
+                dictionaryId = column.dictionary().getId();
                 unpaidEntryCount = size;
             }
             if (unpaidEntryCount > 0) {

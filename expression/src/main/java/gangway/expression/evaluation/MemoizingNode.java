@@ -19,7 +19,6 @@ import gangway.expression.function.RowFailures;
 import gangway.expression.kernel.Casts;
 import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +61,7 @@ final class MemoizingNode implements Node {
 
     /** The state for one dictionary, or for one filling of the index of longs. */
     private final class Memo {
-        final @Nullable Dictionary dictionary;
+        final long dictionaryId;
         final MemoizedResults results = new MemoizedResults(type);
 
         @Nullable
@@ -78,8 +77,8 @@ final class MemoizingNode implements Node {
         boolean isCompleted;
         boolean isAbandoned;
 
-        Memo(@Nullable Dictionary dictionary) {
-            this.dictionary = dictionary;
+        Memo(long dictionaryId) {
+            this.dictionaryId = dictionaryId;
         }
     }
 
@@ -95,7 +94,7 @@ final class MemoizingNode implements Node {
         maxKeyCount = keyType.kind() == TypeKind.DATE ? MAX_DATE_COUNT : MAX_NUMBER_COUNT;
         missingKeys = new VectorBuilder(keyType);
         gatherer = new Gatherer(type);
-        memo = new Memo(null);
+        memo = new Memo(Dictionary.NO_ID);
     }
 
     @Override
@@ -128,8 +127,9 @@ final class MemoizingNode implements Node {
         if (dictionary == null && !(keys instanceof LongVector)) {
             return null;
         }
-        if (!Objects.equals(dictionary, memo.dictionary)) {
-            memo = new Memo(dictionary);
+        long dictionaryId = dictionary == null ? Dictionary.NO_ID : dictionary.getId();
+        if (dictionaryId != memo.dictionaryId) {
+            memo = new Memo(dictionaryId);
         }
         memo.rowCount += rowCount;
         int size = dictionary == null ? 0 : dictionary.getSize();
@@ -178,7 +178,7 @@ final class MemoizingNode implements Node {
                             == MemoIndex.MISSING) {
                 if (index.isFull()) {
                     if (memo.rowCount - rowCount + rowIndex >= (long) MIN_ROWS_PER_KEY * maxKeyCount) {
-                        memo = new Memo(null);
+                        memo = new Memo(Dictionary.NO_ID);
                     }
                     return false;
                 }
