@@ -1,20 +1,31 @@
 package gangway.storage;
 
 import gangway.columnar.RowIdSet;
+import java.lang.ref.SoftReference;
 import java.util.List;
 
-/** The ids of the rows that one segment deletes. Each is that of a row in another segment of the shard. Thread-safe. */
+/**
+ * The ids of the rows that one segment deletes. Each is that of a row in another segment of the shard. They belong to no query's
+ * memory, so the collector may free them. Thread-safe.
+ */
 final class Deletions {
     private record Union(RowIdSet earlierIds, RowIdSet allIds) {}
 
-    private final RowIdSet ids;
+    private static final SoftReference<RowIdSet> NO_IDS = new SoftReference<>(RowIdSet.EMPTY);
+    private static final SoftReference<Union> NO_UNION = new SoftReference<>(null);
+
+    private final SegmentFile file;
+    private final boolean isEmpty;
+    private volatile SoftReference<RowIdSet> cachedIds;
 
     /** Scans of one version thereby get the same object, and a new segment costs one union. */
-    private volatile Union latestUnion;
+    private volatile SoftReference<Union> latestUnion = NO_UNION;
 
-    Deletions(RowIdSet ids) {
-        this.ids = ids;
-        latestUnion = new Union(RowIdSet.EMPTY, ids);
+    /** {@code ids} are those in the footer of {@code file}. */
+    Deletions(SegmentFile file, RowIdSet ids) {
+        this.file = file;
+        isEmpty = ids.isEmpty();
+        cachedIds = isEmpty ? NO_IDS : new SoftReference<>(ids);
     }
 
     /** Returns the rows that any of {@code segments} deletes. */
@@ -37,14 +48,23 @@ final class Deletions {
     }
 
     private RowIdSet addTo(RowIdSet earlierIds) {
-        if (ids.isEmpty()) {
+        if (isEmpty) {
             return earlierIds;
         }
-        Union union = latestUnion;
-        if (!union.earlierIds().equals(earlierIds)) {
-            union = new Union(earlierIds, earlierIds.computeUnion(ids));
-            latestUnion = union;
+        Union union = latestUnion.get();
+        if (union == null || !union.earlierIds().equals(earlierIds)) {
+            union = new Union(earlierIds, earlierIds.computeUnion(loadIds()));
+            latestUnion = new SoftReference<>(union);
         }
         return union.allIds();
+    }
+
+    private RowIdSet loadIds() {
+        RowIdSet ids = cachedIds.get();
+        if (ids == null) {
+            ids = RowIdSet.fromBitmaps(SegmentFooter.readFrom(file).deletionsByWriteId());
+            cachedIds = new SoftReference<>(ids);
+        }
+        return ids;
     }
 }

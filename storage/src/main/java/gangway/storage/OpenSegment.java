@@ -27,7 +27,7 @@ record OpenSegment(SegmentFile file, List<RowGroup> rowGroups, Deletions deletio
         return new OpenSegment(
                 file,
                 rowGroups,
-                new Deletions(RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
+                new Deletions(file, RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
                 new RowLocator(file.getId().writeId(), rowGroups));
     }
 

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowIdSet;
 import gangway.columnar.RowSelection;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,10 +27,12 @@ final class RowLocator {
 
     private record Result(RowIdSet ids, RoaringBitmap positions) {}
 
+    private static final Result EMPTY_RESULT = new Result(RowIdSet.EMPTY, new RoaringBitmap());
+
     private final long writeId;
     private final List<RowGroup> rowGroups;
     private final boolean storesIds;
-    private volatile Result latestResult = new Result(RowIdSet.EMPTY, new RoaringBitmap());
+    private volatile SoftReference<Result> latestResult = new SoftReference<>(EMPTY_RESULT);
 
     RowLocator(long writeId, List<RowGroup> rowGroups) {
         this.writeId = writeId;
@@ -42,7 +46,7 @@ final class RowLocator {
         if (!storesIds || ids.isEmpty()) {
             return ids.findRowIndexes(writeId);
         }
-        Result result = latestResult;
+        Result result = Objects.requireNonNullElse(latestResult.get(), EMPTY_RESULT);
         if (!result.ids().equals(ids)) {
             RoaringBitmap changedPositions = new RoaringBitmap();
             searchRows(
@@ -52,7 +56,7 @@ final class RowLocator {
                     changedPositions.isEmpty()
                             ? result.positions()
                             : RoaringBitmap.xor(result.positions(), changedPositions));
-            latestResult = result;
+            latestResult = new SoftReference<>(result);
         }
         return result.positions().isEmpty() ? null : result.positions();
     }

@@ -23,6 +23,8 @@ public final class SegmentEncoder {
     private static final int[] ARRIVAL_ORDER =
             IntStream.range(0, MAX_ROW_GROUP_ROW_COUNT).toArray();
     private static final long FOOTER_BYTES_PER_CHUNK = 80;
+    /** The objects around the contents of one container of a bitmap. The bitmap's own take twice this. */
+    private static final long BYTES_PER_CONTAINER = 64;
 
     private final SegmentId id;
     private final List<StoredColumn> columns;
@@ -33,6 +35,8 @@ public final class SegmentEncoder {
     private final List<ChunkBuffer> buffers = new ArrayList<>();
     private int bufferedRowCount;
     private long rowCount;
+    private long deletionBytes;
+    private long unmeasuredDeletionCount;
 
     /**
      * Creates an encoder for batches that have {@code columns}, in that order.
@@ -76,9 +80,20 @@ public final class SegmentEncoder {
 
     /** Deletes a row of an earlier write in this shard. Returns false if this encoder has already deleted it. */
     public boolean deleteRow(long writeId, long rowIndex) {
-        return deletionsByWriteId
+        boolean isFirstDeletion = deletionsByWriteId
                 .computeIfAbsent(writeId, _ -> new RoaringBitmap())
                 .checkedAdd(Math.toIntExact(rowIndex));
+        // A measurement visits every container, so this interval keeps its cost per deletion constant.
+        if (++unmeasuredDeletionCount > deletionBytes / BYTES_PER_CONTAINER) {
+            unmeasuredDeletionCount = 0;
+            deletionBytes = measureDeletions();
+        }
+        return isFirstDeletion;
+    }
+
+    /** Returns about the memory that the deletions need until the segment ends. */
+    public long getDeletionBytes() {
+        return deletionBytes;
     }
 
     /** Returns the deleted rows of a finished segment. */
@@ -122,6 +137,16 @@ public final class SegmentEncoder {
         new SegmentFooter(SegmentFooter.FORMAT_VERSION, id, rowGroups, deletionsByWriteId).writeTo(writer);
         writer.flush();
         return writer.getByteCount();
+    }
+
+    /** Counts the contents twice, for the spare capacity of the arrays and the encoded copy. */
+    private long measureDeletions() {
+        long byteCount = 0;
+        for (RoaringBitmap rowIndexes : deletionsByWriteId.values()) {
+            byteCount +=
+                    2 * rowIndexes.getLongSizeInBytes() + BYTES_PER_CONTAINER * (rowIndexes.getContainerCount() + 2);
+        }
+        return byteCount;
     }
 
     private void writeRowGroup() {

@@ -41,7 +41,7 @@ final class ShardWriter implements AutoCloseable {
 
     /** Returns the memory that ending a row group does not free. */
     long getFixedBytes() {
-        return encoder.getFooterBytes() + file.getBufferedByteCount();
+        return encoder.getFooterBytes() + encoder.getDeletionBytes() + file.getBufferedByteCount();
     }
 
     /** Returns false if this write has already deleted the row. */

@@ -53,6 +53,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final int[] selection = new int[Batch.MAX_ROW_COUNT];
     private long retainedBytes;
     private long fixedBytes;
+    /** The part of {@link #fixedBytes} for bitmaps of deleted rows. */
+    private long deletionBytes;
+
     private long reservedFixedBytes;
     private long reservedBytes;
     private long updatedRowCount;
@@ -95,6 +98,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
                                     scan.shards()[index], scan.writeIds().get(index)))
                     .forEachWrite((writeId, rowIndexes) ->
                             rowIndexes.forEach((int rowIndex) -> writer.deleteRow(writeId, rowIndex)));
+            reserveDeletionMemory();
         }
     }
 
@@ -160,6 +164,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 deleteRow((int) shards[rowIndex], batch, rowIndex);
             }
         }
+        reserveDeletionMemory();
         insertedRows.clear();
         insertedRows.appendSelected(batch, selection, 0, insertedCount);
         return insertedRows.build();
@@ -210,6 +215,24 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
     }
 
+    /** Bitmaps cannot spill, so they first take over memory of the row buffers, which can be flushed. */
+    private void reserveDeletionMemory() {
+        long addedBytes = -deletionBytes;
+        for (ShardWriter writer : writersByShard.values()) {
+            addedBytes += writer.getEncoder().getDeletionBytes();
+        }
+        deletionBytes += addedBytes;
+        fixedBytes += addedBytes;
+        long movedBytes = Math.clamp(getUnreservedFixedBytes(), 0, reservedBytes / 2);
+        reservedBytes -= movedBytes;
+        reservedFixedBytes += movedBytes;
+        reserveMemory();
+    }
+
+    private long getUnreservedFixedBytes() {
+        return fixedBytes - MAX_UNCOUNTED_FIXED_BYTES - reservedFixedBytes;
+    }
+
     /** Ends large row groups early while the quota does not cover the buffered rows. */
     private void reserveMemory() {
         while (getRequiredBytes() > reservedBytes && !tryReserve(getRequiredBytes() - reservedBytes)) {
@@ -225,7 +248,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
             }
         }
         reservedBytes = Math.max(reservedBytes, getRequiredBytes());
-        long missingBytes = fixedBytes - MAX_UNCOUNTED_FIXED_BYTES - reservedFixedBytes;
+        long missingBytes = getUnreservedFixedBytes();
         if (missingBytes > 0) {
             query.getMemoryQuota().reserve(missingBytes);
             reservedFixedBytes += missingBytes;

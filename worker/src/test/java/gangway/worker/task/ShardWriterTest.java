@@ -9,11 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardWriterTest {
     @Test
-    @ExpectedToFail(value = "KC21: deletion bitmaps are not counted as memory", withExceptions = AssertionError.class)
     void countsTheMemoryOfDeletions(@TempDir Path directory) throws IOException {
         int deletedRowCount = 1 << 20;
         try (SegmentStore store = new SegmentStore(directory);
