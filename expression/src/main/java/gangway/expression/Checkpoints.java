@@ -15,6 +15,41 @@ public final class Checkpoints {
 
     private static final ScopedValue<EvaluationContext> CONTEXT = ScopedValue.newInstance();
 
+    /** Processes one range of a long value. */
+    public interface ChunkConsumer {
+        void acceptChunk(int start, int end);
+    }
+
+    private static final class CheckpointedText implements CharSequence {
+        private final String text;
+        private int stepCount;
+
+        CheckpointedText(String text) {
+            this.text = text;
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            stepCount = passIfDue(stepCount + 1);
+            return text.charAt(index);
+        }
+
+        @Override
+        public String subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private Checkpoints() {}
 
     public static void runWithContext(EvaluationContext context, Runnable action) {
@@ -40,6 +75,21 @@ public final class Checkpoints {
         if (ThreadLocalRandom.current().nextInt(4096) == 0) {
             passCheckpoint();
         }
+    }
+
+    /** Passes consecutive ranges from {@code start} up to {@code end} to {@code action}, with a checkpoint between them. All but the last have an even length. */
+    public static void forEachChunk(int start, int end, ChunkConsumer action) {
+        int chunkStart = start;
+        for (; end - chunkStart > CHECKPOINT_STEP_COUNT; chunkStart += CHECKPOINT_STEP_COUNT) {
+            action.acceptChunk(chunkStart, chunkStart + CHECKPOINT_STEP_COUNT);
+            passCheckpoint();
+        }
+        action.acceptChunk(chunkStart, end);
+    }
+
+    /** Returns {@code text} for a library that reads it by character. Reading a long one passes checkpoints. */
+    public static CharSequence wrapText(String text) {
+        return text.length() < CHECKPOINT_STEP_COUNT ? text : new CheckpointedText(text);
     }
 
     /** Counts memory that planning is about to use, or throws SQLSTATE 53200. */

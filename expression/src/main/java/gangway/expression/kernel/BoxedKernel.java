@@ -4,6 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Checkpoints;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class BoxedKernel implements Kernel {
             Object result = function.apply(row);
             resultBytes += Values.estimateVariableBytes(result);
             row.reserveResults(resultBytes);
+            if (result instanceof String text) {
+                Checkpoints.passIfDue(text.length());
+            }
             results.appendValue(result);
         }
         return results.build();

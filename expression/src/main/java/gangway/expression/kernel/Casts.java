@@ -5,6 +5,7 @@ import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
+import gangway.expression.Checkpoints;
 import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.text.TextCodec;
@@ -121,6 +122,7 @@ public final class Casts {
         return value -> {
             List<@Nullable Object> elements = new ArrayList<>();
             for (Object element : (List<?>) value) {
+                Checkpoints.passSampledCheckpoint();
                 elements.add(element == null ? null : elementConverter.apply(element));
             }
             return elements;

@@ -13,6 +13,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.expression.Checkpoints;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.SessionValues;
@@ -57,6 +58,7 @@ public final class Row {
     private Vector[] vectors = {};
     private int rowIndex;
     private long callCount;
+    private int stepCount;
     private long resultCapacityBytes = UNRESERVED_RESULT_BYTES;
     private boolean isResultNull;
     private @Nullable ZoneId zone;
@@ -155,6 +157,9 @@ public final class Row {
             context.checkpoint();
         }
         values[index] = Values.getValue(types[index], vectors[index], rowIndex);
+        if (values[index] instanceof String text) {
+            countSteps(text.length());
+        }
         lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
     }
 
@@ -204,7 +209,14 @@ public final class Row {
     /** Returns a view of a string's bytes, which is valid until the next call with the same {@code index}. The caller may narrow it. */
     public Utf8Slice getUtf8(int index) {
         TextRows rows = textRows[index];
-        return texts[index].setRange(rows.getStart(rowIndex), rows.getEnd(rowIndex));
+        Utf8Slice text = texts[index].setRange(rows.getStart(rowIndex), rows.getEnd(rowIndex));
+        countSteps(text.getByteCount());
+        return text;
+    }
+
+    /** Every row of a batch can refer to the same long value, so even a linear function needs checkpoints. */
+    private void countSteps(int addedStepCount) {
+        stepCount = Checkpoints.passIfDue(stepCount + addedStepCount);
     }
 
     public Interval getInterval(int index) {
@@ -240,6 +252,7 @@ public final class Row {
 
     /** Compares two values that have the type of the first argument, or of its elements, with NULL last. */
     public int compareValues(@Nullable Object left, @Nullable Object right) {
+        countSteps(left instanceof String text ? 1 + text.length() : 1);
         return Values.compareValues(SortKeys.encodeValue(getType(0), left), SortKeys.encodeValue(getType(0), right));
     }
 

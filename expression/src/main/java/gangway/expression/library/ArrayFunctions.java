@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression.Call;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
@@ -208,6 +209,7 @@ final class ArrayFunctions {
                 row.getCompiled(row.getType(0).requireElementType(), type -> TextCodec.forType(type, row.getSession()));
         StringJoiner result = new StringJoiner(row.getText(1));
         for (Object element : row.getArray(0)) {
+            Checkpoints.passSampledCheckpoint();
             if (element != null) {
                 result.add(codec.formatValue(element));
             } else if (row.getCount() > 2 && !row.isNull(2)) {

@@ -3,10 +3,10 @@ package gangway.expression.library;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.ByteaText;
@@ -30,9 +30,7 @@ final class EncodingFunctions {
     static void defineFunctions(FunctionLibrary library) {
         library.defineUnboxedText("md5(text) text", (row, output) -> {
             Utf8Slice text = row.getUtf8(0);
-            MessageDigest digest = row.getCompiled("MD5", EncodingFunctions::createDigest);
-            digest.update(text.getBytes(), text.getStart(), text.getByteCount());
-            output.writeHex(digest.digest());
+            output.writeHex(computeDigest(row, "MD5", text.getBytes(), text.getStart(), text.getEnd()));
         });
         library.define("md5(bytea) text", row -> HexFormat.of().formatHex(computeDigest(row, "MD5", getBytes(row))));
         for (int bitCount : new int[] {224, 256, 384, 512}) {
@@ -93,9 +91,11 @@ final class EncodingFunctions {
         int bitsPerDigit = isHexadecimal ? 4 : 1;
         long leadingBits = 0;
         long shift = Long.SIZE;
+        int stepCount = 0;
         for (int index = isHexadecimal || text.regionMatches(true, 0, "b", 0, 1) ? 1 : 0;
                 index < text.length();
                 index++) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             int digit = text.charAt(index) < 128 ? Character.digit(text.charAt(index), 1 << bitsPerDigit) : -1;
             if (digit < 0) {
                 throw new SqlException(
@@ -110,7 +110,14 @@ final class EncodingFunctions {
     }
 
     private static byte[] computeDigest(Row row, String algorithm, byte[] bytes) {
-        return row.getCompiled(algorithm, EncodingFunctions::createDigest).digest(bytes);
+        return computeDigest(row, algorithm, bytes, 0, bytes.length);
+    }
+
+    private static byte[] computeDigest(Row row, String algorithm, byte[] bytes, int startOffset, int endOffset) {
+        MessageDigest digest = row.getCompiled(algorithm, EncodingFunctions::createDigest);
+        digest.reset(); // A checkpoint may have ended the previous call.
+        Checkpoints.forEachChunk(startOffset, endOffset, (start, end) -> digest.update(bytes, start, end - start));
+        return digest.digest();
     }
 
     private static MessageDigest createDigest(String algorithm) {
@@ -123,14 +130,16 @@ final class EncodingFunctions {
 
     private static String encodeBytes(byte[] bytes, String format) {
         return switch (Ascii.toLowerCase(format)) {
-            case "hex" -> HexFormat.of().formatHex(bytes);
+            case "hex" -> ByteaText.formatHex(bytes);
             // PostgreSQL also ends the last line if it is full.
             case "base64" ->
                 Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
                         + (bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? "\n" : "");
             case "escape" -> {
                 StringBuilder text = new StringBuilder();
+                int stepCount = 0;
                 for (byte value : bytes) {
+                    stepCount = Checkpoints.passIfDue(stepCount + 1);
                     if (value > 0) {
                         text.repeat(value, value == '\\' ? 2 : 1);
                     } else {
@@ -153,8 +162,7 @@ final class EncodingFunctions {
             case "escape" -> ByteaText.parseEscaped(text);
             case "base64" -> {
                 try {
-                    yield Base64.getDecoder()
-                            .decode(CharMatcher.anyOf(" \t\r\n").removeFrom(text));
+                    yield Base64.getDecoder().decode(ByteaText.removeWhitespace(text));
                 } catch (IllegalArgumentException exception) {
                     throw new SqlException(
                             SqlState.INVALID_PARAMETER_VALUE,

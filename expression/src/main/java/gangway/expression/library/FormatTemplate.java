@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.UnboxedKernels;
 import gangway.expression.text.OutputBuffer;
@@ -28,7 +29,7 @@ final class FormatTemplate {
     private int lastArgumentIndex;
 
     private FormatTemplate(String template) {
-        Matcher specifier = SPECIFIER.matcher(template);
+        Matcher specifier = SPECIFIER.matcher(Checkpoints.wrapText(template));
         int position = 0;
         for (; specifier.find(); position = specifier.end()) {
             boolean isPercentSign = specifier.group().equals("%%");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Casts;
 import gangway.expression.kernel.Row;
@@ -76,8 +77,9 @@ final class FormattingFunctions {
         StringJoiner record = new StringJoiner(",", "(", ")");
         for (int index = 0; index < row.getCount(); index++) {
             String field = row.isNull(index) ? "" : row.formatValue(index);
-            boolean needsQuotes = !row.isNull(index) && (field.isEmpty() || RECORD_DELIMITERS.matchesAnyOf(field));
-            record.add(needsQuotes ? '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"' : field);
+            boolean needsQuotes = !row.isNull(index)
+                    && (field.isEmpty() || RECORD_DELIMITERS.matchesAnyOf(Checkpoints.wrapText(field)));
+            record.add(needsQuotes ? '"' + SqlQuoting.escapeByDoubling(field, "\"") + '"' : field);
             Texts.checkResultLength(record.length());
         }
         return record.toString();

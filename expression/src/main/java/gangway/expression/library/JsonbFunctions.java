@@ -107,8 +107,10 @@ final class JsonbFunctions {
                     : container.equals(contained);
         }
         // The elements of an array all have the empty key.
-        ImmutableListMultimap<String, Member> membersByKey =
-                Multimaps.index(JsonText.getMembers(container), Member::key);
+        ImmutableListMultimap<String, Member> membersByKey = Multimaps.index(JsonText.getMembers(container), member -> {
+            Checkpoints.passSampledCheckpoint();
+            return member.key();
+        });
         int stepCount = 0;
         for (Member expected : JsonText.getMembers(contained)) {
             stepCount = Checkpoints.passIfDue(stepCount + container.length());
@@ -123,12 +125,14 @@ final class JsonbFunctions {
     private static Set<String> getKeyArguments(Row row) {
         return row.getArray(1).stream()
                 .filter(Objects::nonNull)
+                .peek(_ -> Checkpoints.passSampledCheckpoint())
                 .map(String::valueOf)
                 .collect(Collectors.toSet());
     }
 
     private static Set<String> listKeys(String json) {
         return JsonText.getMembers(wrapScalar(json)).stream()
+                .peek(_ -> Checkpoints.passSampledCheckpoint())
                 .flatMap(member -> findKey(json, member).stream())
                 .collect(Collectors.toSet());
     }

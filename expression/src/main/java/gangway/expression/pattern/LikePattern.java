@@ -131,7 +131,8 @@ public final class LikePattern {
         StringBuilder result = new StringBuilder();
         boolean isEscaped = false;
         int stepCount = 0;
-        for (int codePoint : pattern.codePoints().toArray()) {
+        for (var codePoints = pattern.codePoints().iterator(); codePoints.hasNext(); ) {
+            int codePoint = codePoints.nextInt();
             stepCount = Checkpoints.passIfDue(stepCount + 1);
             boolean isEscape = !isEscaped && codePoint == escapeCodePoint;
             if (isEscape || (codePoint == '\\' && !isEscaped)) {

@@ -2,6 +2,7 @@ package gangway.expression.pattern;
 
 import com.google.common.base.CharMatcher;
 import gangway.columnar.SqlException;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.ValueErrors;
 
 /**
@@ -16,9 +17,10 @@ record RegexOptions(
     static final CharMatcher LETTERS = CharMatcher.anyOf("bceimnpqstwx");
 
     static RegexOptions parseLetters(String letters) {
-        if (!LETTERS.matchesAllOf(letters)) {
-            throw ValueErrors.createInvalidParameter(
-                    "invalid regular expression option: \"%s\"".formatted(LETTERS.removeFrom(letters)));
+        int invalidIndex = LETTERS.negate().indexIn(Checkpoints.wrapText(letters));
+        if (invalidIndex >= 0) {
+            throw ValueErrors.createInvalidParameter("invalid regular expression option: \"%s\""
+                    .formatted(Character.toString(letters.codePointAt(invalidIndex))));
         }
         if (letters.contains("b") || letters.contains("e")) {
             throw SqlException.createUnsupported("the basic or extended POSIX syntax of regular expressions");
@@ -34,7 +36,7 @@ record RegexOptions(
 
     /** Returns the last of {@code letters} that is among {@code choices}, or else the first choice. */
     private static char findLastLetter(String letters, String choices) {
-        int index = CharMatcher.anyOf(choices).lastIndexIn(letters);
+        int index = CharMatcher.anyOf(choices).lastIndexIn(Checkpoints.wrapText(letters));
         return index < 0 ? choices.charAt(0) : letters.charAt(index);
     }
 }

@@ -15,7 +15,8 @@ public final class SimilarPatterns {
         boolean isEscaped = false;
         int bracketDepth = 0;
         int stepCount = 0;
-        for (int codePoint : pattern.codePoints().toArray()) {
+        for (var codePoints = pattern.codePoints().iterator(); codePoints.hasNext(); ) {
+            int codePoint = codePoints.nextInt();
             stepCount = Checkpoints.passIfDue(stepCount + 1);
             StringBuilder part = parts.getLast();
             if (isEscaped && codePoint == '"' && bracketDepth == 0) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Texts;
 import gangway.expression.value.TimeZones;
@@ -291,6 +292,7 @@ public final class DateTimeReader {
     private int skipWhitespace() {
         int start = position;
         while (!isExact && position < text.length() && Texts.isWhitespace(text.charAt(position))) {
+            Checkpoints.passSampledCheckpoint();
             position++;
         }
         return position - start;

@@ -12,6 +12,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 import gangway.expression.SessionValues;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Texts;
@@ -61,7 +62,7 @@ final class DateTimeParser {
     }
 
     static long parseText(String text, TypeKind kind, SessionValues session) {
-        Matcher infinity = INFINITY.matcher(text);
+        Matcher infinity = INFINITY.matcher(Checkpoints.wrapText(text));
         if (DateTimes.hasInfinity(kind) && infinity.matches()) {
             return infinity.group("sign").equals("-") ? DateTimes.NEGATIVE_INFINITY : DateTimes.INFINITY;
         }

@@ -9,6 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.Floats;
 import gangway.expression.value.Numerics;
 import gangway.expression.value.Texts;
@@ -42,7 +43,7 @@ final class FloatCodec extends TextCodec {
     @Override
     public Object parseValue(String text) {
         String trimmed = Ascii.toLowerCase(Texts.trimWhitespace(text));
-        Matcher matcher = DECIMAL.matcher(trimmed);
+        Matcher matcher = DECIMAL.matcher(Checkpoints.wrapText(trimmed));
         if (!matcher.matches()) {
             return switch (trimmed) {
                 case "nan", "+nan", "-nan" -> Double.NaN;

@@ -9,6 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Checkpoints;
 import gangway.expression.value.Integers;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
@@ -35,7 +36,7 @@ final class IntegerCodec extends TextCodec {
 
     /** Returns the value of {@code text}, or throws 22P02 for {@code kind}. */
     static BigInteger parseInteger(String text, TypeKind kind) {
-        Matcher matcher = INTEGER.matcher(Texts.trimWhitespace(text));
+        Matcher matcher = INTEGER.matcher(Checkpoints.wrapText(Texts.trimWhitespace(text)));
         if (text.length() <= MAX_LENGTH && matcher.matches()) {
             for (int index = 0; index < RADIXES.length; index++) {
                 String digits = matcher.group(index + 2);

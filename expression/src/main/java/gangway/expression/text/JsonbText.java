@@ -20,14 +20,7 @@ public final class JsonbText {
     private static final int MAX_PLAIN_NUMBER_LENGTH = 1000;
     private static final Utf8Slice MEMBER_SEPARATOR = Utf8Slice.of(", ");
     private static final Utf8Slice KEY_SEPARATOR = Utf8Slice.of(": ");
-    private static final Comparator<Utf8Slice> KEY_ORDER = Comparator.comparingInt(Utf8Slice::getByteCount)
-            .thenComparing((left, right) -> Arrays.compareUnsigned(
-                    left.getBytes(),
-                    left.getStart(),
-                    left.getEnd(),
-                    right.getBytes(),
-                    right.getStart(),
-                    right.getEnd()));
+    private static final Comparator<Utf8Slice> KEY_ORDER = JsonbText::compareKeys;
 
     private JsonbText() {}
 
@@ -55,6 +48,19 @@ public final class JsonbText {
     /** Returns an object of {@code members} if {@code container} is an object, and otherwise an array. */
     public static String replaceMembers(String container, Stream<Member> members) {
         return container.startsWith("{") ? formatObject(members) : formatArray(members);
+    }
+
+    private static int compareKeys(Utf8Slice left, Utf8Slice right) {
+        Checkpoints.passSampledCheckpoint();
+        return left.getByteCount() != right.getByteCount()
+                ? Integer.compare(left.getByteCount(), right.getByteCount())
+                : Arrays.compareUnsigned(
+                        left.getBytes(),
+                        left.getStart(),
+                        left.getEnd(),
+                        right.getBytes(),
+                        right.getStart(),
+                        right.getEnd());
     }
 
     /** A member with its decoded key, which is empty for an element of an array. */

@@ -70,7 +70,7 @@ final class NumericCodec extends TextCodec {
 
     private static BigDecimal parseDecimal(String text) {
         String trimmed = Texts.trimWhitespace(text);
-        if (!DECIMAL.matcher(trimmed).matches()) {
+        if (!DECIMAL.matcher(Checkpoints.wrapText(trimmed)).matches()) {
             if (NON_FINITE.matcher(trimmed).matches()) {
                 throw SqlException.createUnsupported("numeric " + trimmed);
             }

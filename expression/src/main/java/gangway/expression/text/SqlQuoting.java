@@ -3,6 +3,8 @@ package gangway.expression.text;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
+import gangway.expression.Checkpoints;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Quotes identifiers and strings so that they stay text inside a SQL statement. */
@@ -29,12 +31,23 @@ public final class SqlQuoting {
 
     /** Adds double quotes only if they are needed. */
     public static String quoteIdentifier(String name) {
-        return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+        return PLAIN_IDENTIFIER.matcher(Checkpoints.wrapText(name)).matches() && !KEYWORDS.contains(name)
                 ? name
                 : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     public static String quoteLiteral(String text) {
-        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+        return (text.contains("\\") ? "E'" : "'") + escapeByDoubling(text, "'") + "'";
+    }
+
+    /** Doubles each backslash, and each occurrence of the one character of {@code quote}. */
+    public static String escapeByDoubling(String text, String quote) {
+        StringJoiner result = new StringJoiner("");
+        Checkpoints.forEachChunk(
+                0,
+                text.length(),
+                (start, end) -> result.add(
+                        text.substring(start, end).replace("\\", "\\\\").replace(quote, quote + quote)));
+        return result.toString();
     }
 }

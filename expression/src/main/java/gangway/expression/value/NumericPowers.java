@@ -35,7 +35,7 @@ public final class NumericPowers {
         return computeRounded(
                 value.doubleValue() / LN_10,
                 PowerEstimate.of(value).computeExponential(),
-                context -> BigDecimalMath.exp(value, context),
+                context -> DecimalSeries.computeExponential(value, context),
                 value);
     }
 
@@ -44,7 +44,7 @@ public final class NumericPowers {
         return computeRounded(
                 estimateLogarithmMagnitude(value),
                 PowerEstimate.of(value).computeLogarithm(),
-                context -> BigDecimalMath.log(value, context),
+                context -> refineLogarithm(value, context),
                 value);
     }
 
@@ -59,7 +59,7 @@ public final class NumericPowers {
                 PowerEstimate.of(value)
                         .computeLogarithm()
                         .multiply(PowerEstimate.of(base).computeLogarithm().computeReciprocal()),
-                context -> BigDecimalMath.log(value, context).divide(BigDecimalMath.log(base, context), context),
+                context -> refineLogarithm(value, context).divide(refineLogarithm(base, context), context),
                 base,
                 value);
     }
@@ -72,7 +72,11 @@ public final class NumericPowers {
                     .setScale(isIntegral ? chooseScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
         }
         double magnitude = exponent.doubleValue() * estimateLog10(base.abs());
-        if (!(magnitude <= (isIntegral ? Numerics.MAX_INTEGER_DIGITS : MAX_EXPONENT / LN_10))) {
+        // As in PostgreSQL, any other exponent has the range of exp.
+        boolean isInt32 = isIntegral
+                && exponent.doubleValue() >= Integer.MIN_VALUE
+                && exponent.doubleValue() <= Integer.MAX_VALUE;
+        if (!(magnitude <= (isInt32 ? Numerics.MAX_INTEGER_DIGITS : MAX_EXPONENT / LN_10))) {
             throw ValueErrors.createNumericOverflow();
         }
         if (isIntegral
@@ -87,10 +91,10 @@ public final class NumericPowers {
                         .computeLogarithm()
                         .multiply(PowerEstimate.of(exponent))
                         .computeExponential(),
-                context -> isIntegral && Math.abs(exponent.doubleValue()) < 1e9
-                        ? base.abs().pow(exponent.intValue(), context)
-                        : BigDecimalMath.exp(
-                                exponent.multiply(BigDecimalMath.log(base.abs(), context), context), context),
+                context -> isInt32
+                        ? DecimalSeries.computeIntegerPower(base.abs(), exponent.longValue(), context)
+                        : DecimalSeries.computeExponential(
+                                exponent.multiply(refineLogarithm(base.abs(), context), context), context),
                 base,
                 exponent);
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result;
@@ -121,6 +125,10 @@ public final class NumericPowers {
                     SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
                     "a negative number raised to a non-integer power yields a complex result");
         }
+    }
+
+    private static BigDecimal refineLogarithm(BigDecimal value, MathContext context) {
+        return DecimalSeries.computeLogarithm(value, estimateLog10(value) * LN_10, context);
     }
 
     /** {@code magnitude} estimates the decimal logarithm of the result. */

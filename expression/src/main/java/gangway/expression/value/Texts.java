@@ -6,6 +6,7 @@ import gangway.columnar.LargeValues;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 
 /** Operations on strings whose positions and lengths count code points. */
 public final class Texts {
@@ -16,6 +17,7 @@ public final class Texts {
     private static final int MAX_ELEMENT_COUNT = 2 << 20;
 
     private static final long ELEMENT_BYTES = 32;
+    private static final int CHECKPOINT_ELEMENT_COUNT = 4096;
 
     private static final CharMatcher SPACE = CharMatcher.is(' ');
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
@@ -42,7 +44,7 @@ public final class Texts {
 
     /** Removes leading and trailing ASCII white space, as PostgreSQL's input functions do. */
     public static String trimWhitespace(String text) {
-        return WHITESPACE.trimFrom(text);
+        return WHITESPACE.trimFrom(Checkpoints.wrapText(text));
     }
 
     /** Throws 54000 if {@code length} exceeds {@link #MAX_RESULT_LENGTH}, or 53200 if the query lacks the memory. */
@@ -55,7 +57,7 @@ public final class Texts {
         LargeValues.announceSize(length);
     }
 
-    /** Throws 54000 if a computed array or a JSON container has too many elements. */
+    /** Throws 54000 if a computed array or a JSON container has too many elements. Passes checkpoints as the count grows. */
     public static void checkElementCount(int elementCount) {
         if (elementCount > MAX_ELEMENT_COUNT) {
             throw new SqlException(
@@ -63,6 +65,9 @@ public final class Texts {
                     "array or JSON value exceeds the maximum of %s elements".formatted(MAX_ELEMENT_COUNT));
         }
         LargeValues.announceSize(ELEMENT_BYTES * elementCount);
+        if ((elementCount + 1) % CHECKPOINT_ELEMENT_COUNT == 0) {
+            Checkpoints.passCheckpoint();
+        }
     }
 
     /** Applies the length limit of a string type. Only an explicit cast may cut off characters other than spaces. */
@@ -81,6 +86,6 @@ public final class Texts {
     }
 
     public static String removePadding(String text) {
-        return SPACE.trimTrailingFrom(text);
+        return SPACE.trimTrailingFrom(Checkpoints.wrapText(text));
     }
 }
