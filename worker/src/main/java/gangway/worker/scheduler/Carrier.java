@@ -10,6 +10,9 @@ final class Carrier extends Thread {
 
     final boolean isBackground;
 
+    /** The start of the current slice. Guarded by the scheduler's lock. */
+    long assignedAtNanos;
+
     private final CpuScheduler scheduler;
     private volatile @Nullable ScheduledThread assignedThread;
 

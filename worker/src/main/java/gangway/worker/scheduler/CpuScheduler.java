@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.WorkerGrant;
 import gangway.rpc.query.WarmUpScript;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +27,9 @@ public final class CpuScheduler {
     /** A typical task. Even a rough value works, because a slow worker collects more threads. */
     private static final long BACKLOG_NANOS_PER_THREAD = 3_000_000;
 
+    /** A slice that lasts this long is in a step without checkpoints. */
+    private static final long STALLED_SLICE_NANOS = 100_000_000;
+
     private final int coreCount;
     private final Map<String, TeamRunQueue<ScheduledThread>> teamsByName = new ConcurrentHashMap<>();
     private final Queue<CpuAccount> closedAccounts = new ConcurrentLinkedQueue<>();
@@ -35,6 +40,9 @@ public final class CpuScheduler {
     private final CarrierPool background = new CarrierPool();
 
     private final AtomicInteger queuedThreadCount = new AtomicInteger();
+
+    /** The foreground carriers whose slices have stalled. */
+    private final Set<Carrier> stalledCarriers = new HashSet<>();
 
     private CpuScheduler(int coreCount) {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
@@ -75,12 +83,22 @@ public final class CpuScheduler {
                         nowNanos));
     }
 
-    /** Starts a thread whose team has become light again while no slice ended. The worker calls it periodically. */
+    /**
+     * Keeps one foreground carrier beside the stalled ones, and starts a thread whose team has become light again while no slice
+     * ended. The worker calls it periodically, on a thread of normal priority.
+     */
     public void onTick(boolean isMemoryScarce) {
         Carrier carrier;
         synchronized (lock) {
             runQueue.setMemoryScarce(isMemoryScarce);
-            carrier = assignNextThread(System.nanoTime());
+            long nowNanos = System.nanoTime();
+            for (Carrier candidate : foreground.getBusyCarriers()) {
+                if (nowNanos - candidate.assignedAtNanos > STALLED_SLICE_NANOS) {
+                    stalledCarriers.add(candidate);
+                }
+            }
+            foreground.startCarriers(this, stalledCarriers.size() + 1, /* isBackground= */ false);
+            carrier = assignNextThread(nowNanos);
         }
         LockSupport.unpark(carrier);
     }
@@ -120,6 +138,7 @@ public final class CpuScheduler {
         synchronized (lock) {
             runQueue.chargeSlice(thread.account.team, thread.account.deadline, slice);
             (caller.isBackground ? background : foreground).returnCarrier(caller);
+            stalledCarriers.remove(caller);
             thread.holdsCore = false;
             thread.account.team.runningCount--;
             if (thread.isResubmitted) {
@@ -144,18 +163,30 @@ public final class CpuScheduler {
             account.team.finishQuery(account.deadline, nowNanos);
         }
         boolean hasAvailableCore = countAvailableCores(/* isBackground= */ true) > 0;
-        // Light teams together may run one thread more than any one of them, whose steps may have no checkpoints.
-        ScheduledThread thread =
-                foreground.getBusyCount() <= coreCount ? runQueue.pollLightThread(hasAvailableCore, nowNanos) : null;
+        ScheduledThread thread = pollLightThread(hasAvailableCore, nowNanos);
         if (thread != null) {
-            return assignCarrier(thread, foreground);
+            return assignCarrier(thread, foreground, nowNanos);
         }
         thread = hasAvailableCore ? runQueue.pollThread(nowNanos) : null;
-        return thread == null ? null : assignCarrier(thread, background);
+        return thread == null ? null : assignCarrier(thread, background, nowNanos);
     }
 
-    private Carrier assignCarrier(ScheduledThread thread, CarrierPool pool) {
+    /**
+     * Light teams together may run one thread more than any one of them, whose steps may have no checkpoints. If all of those
+     * threads have stalled, the remaining teams may run one more.
+     */
+    private @Nullable ScheduledThread pollLightThread(boolean hasAvailableCore, long nowNanos) {
+        if (foreground.getBusyCount() <= coreCount) {
+            return runQueue.pollLightThread(hasAvailableCore, nowNanos);
+        }
+        return foreground.getBusyCount() == stalledCarriers.size() && foreground.hasIdleCarrier()
+                ? runQueue.pollLightThread(/* threadLimit= */ 1, hasAvailableCore, nowNanos)
+                : null;
+    }
+
+    private Carrier assignCarrier(ScheduledThread thread, CarrierPool pool, long nowNanos) {
         Carrier carrier = pool.takeCarrier();
+        carrier.assignedAtNanos = nowNanos;
         queuedThreadCount.decrementAndGet();
         thread.holdsCore = true;
         thread.account.team.runningCount++;

@@ -94,10 +94,16 @@ final class RunQueue<T> {
     /** Returns the next thread of the light team with the least recent use, or null. */
     @Nullable
     T pollLightThread(boolean hasAvailableCore, long nowNanos) {
+        return pollLightThread(coreCount, hasAvailableCore, nowNanos);
+    }
+
+    /** Like the other overload, among the teams that run fewer than {@code threadLimit} threads. */
+    @Nullable
+    T pollLightThread(int threadLimit, boolean hasAvailableCore, long nowNanos) {
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
             if (isLight(team, hasAvailableCore, nowNanos)
-                    && team.runningCount < coreCount
+                    && team.runningCount < threadLimit
                     && (next == null || team.paidAtNanos < next.paidAtNanos)) {
                 next = team;
             }

@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class CpuSchedulerTest {
@@ -94,9 +93,6 @@ class CpuSchedulerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "KC9: steps without checkpoints can hold the spare carrier too",
-            withExceptions = AssertionError.class)
     void runsLightTeamBesideTwoTeamsWithoutCheckpoints() throws Exception {
         occupyCore();
         CountDownLatch secondStart = new CountDownLatch(1);
@@ -115,6 +111,27 @@ class CpuSchedulerTest {
         isFinished.set(true);
 
         assertThat(hasRun).isTrue();
+    }
+
+    @Test
+    void givesEachStalledTeamAtMostOneSpareCarrier() throws Exception {
+        AtomicInteger startedCount = new AtomicInteger();
+        for (int index = 0; index < 9; index++) {
+            var _ = startThread("flood" + index % 3, _ -> {
+                startedCount.incrementAndGet();
+                return spinUntilFinished();
+            });
+        }
+        try {
+            for (int tickIndex = 0; tickIndex < 100 || (tickIndex < 1000 && startedCount.get() < 3); tickIndex++) {
+                scheduler.onTick(/* isMemoryScarce= */ false);
+                Thread.sleep(10);
+            }
+
+            assertThat(startedCount).hasValue(3);
+        } finally {
+            isFinished.set(true);
+        }
     }
 
     @Test
