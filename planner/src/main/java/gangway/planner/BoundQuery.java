@@ -72,7 +72,7 @@ public final class BoundQuery {
     }
 
     /**
-     * Plans one attempt of a statement that has no local plan. Throws 53400 if no plan fits the thread limit, 58030 if
+     * Plans one attempt of a statement on the workers. Throws 53400 if no plan fits the thread limit, 58030 if
      * a shard has no readable replica, and 40001 if a table was altered or dropped since the analysis.
      */
     public DistributedPlan planDistributed(ExecutionTarget target) {

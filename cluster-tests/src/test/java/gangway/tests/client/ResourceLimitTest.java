@@ -92,6 +92,18 @@ class ResourceLimitTest {
     }
 
     @Test
+    void writesGeneratedRowsBeyondTheSessionMemory() throws SQLException {
+        String rows = "SELECT i, lpad(i::text, 500) AS s FROM generate_series(1, %s) i";
+
+        // The first result exceeds the session memory, and only the copies of the second do.
+        client.execute("CREATE TABLE generated AS " + rows.formatted(250_000));
+        client.execute("INSERT INTO generated " + rows.formatted(50_000));
+
+        client.assertRows("SELECT count(*), sum(i), sum(length(s)) FROM generated", "300000|32500150000|150000000");
+        client.execute("DROP TABLE generated");
+    }
+
+    @Test
     void releasesThreadsOfCanceledFunctionCall() throws SQLException {
         client.execute("SET statement_timeout = '500ms'");
         // Without a checkpoint inside the call, it would hold its thread for hours.

@@ -20,7 +20,6 @@ import gangway.expression.SessionValues;
 import gangway.plan.LocalPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
-import gangway.plan.node.PlanNodes;
 import gangway.planner.TeamPermits;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,9 +62,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         try (MaterializedResults results = new MaterializedResults();
                 TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution, results)) {
             // The first batch of generated rows may already be large, and would be held during the wait.
-            if (!PlanNodes.findNodes(plan.root(), PlanNode.ProjectSet.class).isEmpty()
-                    && PlanNodes.findNodes(plan.root(), PlanNode.VirtualScan.class)
-                            .isEmpty()) {
+            if (plan.generatesRows()) {
                 execution.acquirePermit();
             }
             task.runDriver(execution, (_, batch) -> {

@@ -3,6 +3,8 @@ package gangway.coordinator.query;
 import static com.google.common.base.Preconditions.checkState;
 
 import gangway.columnar.Batch;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
@@ -12,6 +14,7 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.Settings;
 import gangway.coordinator.system.SystemTables;
+import gangway.engine.vector.BatchSizes;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
@@ -59,10 +62,37 @@ public record QueryInvocation(
             return createDistributedWork(settings);
         }
         PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
-        return target == null
-                ? new QuerySpecification.LocalWork(
-                        () -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))))
-                : TicketClient.createInsertWork(target.table(), runLocalPlan(localPlan), settings);
+        if (target == null) {
+            return new QuerySpecification.LocalWork(
+                    () -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))));
+        }
+        Batch rows = tryComputeInsertedRows(localPlan);
+        return rows == null
+                ? createDistributedWork(settings)
+                : TicketClient.createInsertWork(target.table(), rows, settings);
+    }
+
+    /** Returns the rows of a write, or null if it generates more than the session can hold. The workers must then run it. */
+    @Nullable
+    Batch tryComputeInsertedRows(LocalPlan plan) {
+        if (query.literalRows() != null || !plan.generatesRows()) {
+            return runLocalPlan(plan);
+        }
+        try {
+            Batch rows = runLocalPlan(plan);
+            reserveInsertMemory(rows).close();
+            return rows;
+        } catch (SqlException exception) {
+            if (exception.getState() != SqlState.OUT_OF_MEMORY) {
+                throw exception;
+            }
+            return null;
+        }
+    }
+
+    /** The insert buffer copies {@code rows} into growing arrays, and a flush copies them again. */
+    SessionMemory.Allocation reserveInsertMemory(Batch rows) {
+        return memory.openAllocation().resize(5 * BatchSizes.estimateBytes(rows));
     }
 
     QuerySpecification.Work createDistributedWork(Settings settings) {

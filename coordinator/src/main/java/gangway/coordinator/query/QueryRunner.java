@@ -244,7 +244,11 @@ public final class QueryRunner {
                 requireNonNull(invocation.query().prepared().findWriteTarget());
         session.getTransaction().requireWritable(target.operation().name());
         LocalPlan localPlan = invocation.bound().findLocalPlan();
-        if (localPlan == null) {
+        if (localPlan != null) {
+            session.getTransaction().recordUse(invocation.listUsedTables());
+        }
+        Batch rows = localPlan == null ? null : invocation.tryComputeInsertedRows(localPlan);
+        if (rows == null) {
             insertBuffer.flushRows();
             TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
             try (QueryHandle handle = submitted.handle()) {
@@ -253,13 +257,8 @@ public final class QueryRunner {
                 return rowCount;
             }
         }
-        session.getTransaction().recordUse(invocation.listUsedTables());
-        Batch rows = invocation.runLocalPlan(localPlan);
-
         if (rows.rowCount() > 0) {
-            // The buffer copies the rows into growing arrays, and a flush copies them again.
-            try (SessionMemory.Allocation _ =
-                    session.getMemory().openAllocation().resize(5 * BatchSizes.estimateBytes(rows))) {
+            try (SessionMemory.Allocation _ = invocation.reserveInsertMemory(rows)) {
                 insertBuffer.appendRows(query.sql(), target.table(), rows);
             }
         }
