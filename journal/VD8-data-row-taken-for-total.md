@@ -24,5 +24,5 @@ number above twice the sum of its column. Requiring a sum in every number column
 
 ## Cost
 
-In such a small file, a total with an unknown label in a later column, such as `,Net,30`, loads as data, as in 0.4.0. `Elm,1`,
+In such a small file, a total with an unknown label in a later column loads as data, as in 0.4.0 (see [YL2](YL2-total-labeled-net.md)). `Elm,1`,
 `Oak,2`, `ALL,3` has two readings and is still refused.

@@ -42,6 +42,16 @@ final class CsvHeader {
                     && (startsTypedColumn(sample, index) || followsPreamble(sample, index))) {
                 throw createAmbiguityError(path, header, line);
             }
+            if (isUnitRow(sample, index)) {
+                throw new LoadException(
+                        "%s, line %s: %s looks like a row of units; remove it, or pass --header-line %s if it is data"
+                                .formatted(
+                                        path,
+                                        line.number(),
+                                        LoadException.quoteText(
+                                                String.join(" ", line.fields()).strip()),
+                                        header.number()));
+            }
         }
         titles.forEach(title -> System.err.printf(
                 "%s, line %s: skipped the title %s%n",
@@ -105,9 +115,21 @@ final class CsvHeader {
 
     /** Returns whether the line has only names, and one of them is above a column without any text. */
     private static boolean startsTypedColumn(List<Line> sample, int lineIndex) {
+        return hasOnlyNames(sample.get(lineIndex)) && countNamesOfTypedColumns(sample, lineIndex) > 0;
+    }
+
+    /** Returns whether a line of names has an empty first field, and all of its values are above columns without any text. */
+    private static boolean isUnitRow(List<Line> sample, int lineIndex) {
+        Line line = sample.get(lineIndex);
+        return line.fields().getFirst().isBlank()
+                && line.countValues() > 0
+                && countNamesOfTypedColumns(sample, lineIndex) == line.countValues();
+    }
+
+    private static long countNamesOfTypedColumns(List<Line> sample, int lineIndex) {
         List<String> names = sample.get(lineIndex).fields();
-        return hasOnlyNames(sample.get(lineIndex))
-                && IntStream.range(0, names.size()).anyMatch(index -> {
+        return IntStream.range(0, names.size())
+                .filter(index -> {
                     List<String> values = sample.stream()
                             .skip(lineIndex + 1L)
                             .map(Line::fields)
@@ -118,7 +140,8 @@ final class CsvHeader {
                     return !isNull(names.get(index))
                             && !values.isEmpty()
                             && values.stream().allMatch(CsvHeader::isData);
-                });
+                })
+                .count();
     }
 
     private static boolean hasOnlyNames(Line line) {

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps one Parquet column to a SQL type, and converts its values. Nanoseconds are rounded down to microseconds. */
 final class ParquetColumn {
+    /** NumPy's missing timestamp. In nanoseconds, it is also an instant of the year 1677. */
+    private static final long NOT_A_TIME = Long.MIN_VALUE;
+
+    private static final long NANOS_PER_DAY = TimeUnit.DAYS.toNanos(1);
+
     final String name;
     final DataType type;
     private final ColumnSchema schema;
@@ -214,6 +219,9 @@ final class ParquetColumn {
         } else if (isInfinity(value)) {
             builder.appendLong(value < 0 ? DateTimes.NEGATIVE_INFINITY : DateTimes.INFINITY);
         } else if (logicalType instanceof LogicalType.TimestampType timestamp) {
+            if (value == NOT_A_TIME) {
+                throw createNotATimeError();
+            }
             builder.appendLong(DateTimes.checkTimestamp(convertToMicros(value, timestamp.unit())));
         } else if (logicalType instanceof LogicalType.TimeType time) {
             builder.appendLong(convertToMicros(value, time.unit()));
@@ -222,6 +230,11 @@ final class ParquetColumn {
         } else {
             builder.appendLong(leafType.kind() == TypeKind.DATE ? DateTimes.checkDate(value) : value);
         }
+    }
+
+    private static SqlException createNotATimeError() {
+        return ValueErrors.createInvalidParameter(
+                "NaT is stored as a timestamp instead of NULL; write the file with has_nulls=True");
     }
 
     /** DuckDB writes an infinite date or timestamp as the greatest integer or its negation. */
@@ -235,6 +248,10 @@ final class ParquetColumn {
         if (schema.type() == PhysicalType.INT96) { // The nanosecond of the day, then the Julian day.
             ByteBuffer fields = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
             long date = fields.getInt(start + Long.BYTES) + DateTimes.MIN_DATE;
+            if (date == Math.floorDiv(NOT_A_TIME, NANOS_PER_DAY)
+                    && fields.getLong(start) == Math.floorMod(NOT_A_TIME, NANOS_PER_DAY)) {
+                throw createNotATimeError();
+            }
             long timeMicros = Math.floorDiv(fields.getLong(start), 1000);
             // Spark's microseconds since Julian day 0 overflow after the year 287000. The same overflow reverses that.
             builder.appendLong(

@@ -30,7 +30,8 @@ final class SummaryRows {
             "gesamtergebnis");
 
     /** First fields that mark it only together with a sum. */
-    private static final ImmutableSet<String> SUM_LABELS = ImmutableSet.of("", "all", "ergebnis");
+    private static final ImmutableSet<String> SUM_LABELS =
+            ImmutableSet.of("", "all", "overall", "net", "balance", "ergebnis", "netto", "saldo");
 
     private static final int MAX_LABEL_BYTES = 20;
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SourceFileTest {
@@ -89,6 +90,10 @@ class SourceFileTest {
             Sales,,~name,city,n~Ann,Rome,1~Sales,,~name,city,n~Bob,, => => name text, city text, n bigint / Ann|Rome|1 / Bob|\\N|\\N
             Period,May,~name,city,n~Ann,Rome,~name,city,n~Bob,Oslo,5 => => name text, city text, n bigint / Ann|Rome|\\N / Bob|Oslo|5
             Ann,,~name,city,n~Ann,,~Bob,Oslo,5 => --header-line=2 => name text, city text, n bigint / Ann|\\N|\\N / Bob|Oslo|5
+            name,n~Gross,50~Tax,20~Net,30 => => name text, n bigint / Gross|50 / Tax|20 / Net|30
+            id,name,city,n~,Elm,,open~1,Oak,Rome,5 => => id bigint, name text, city text, n text / \\N|Elm|\\N|open / 1|Oak|Rome|5
+            id,name,n~,,NULL~1,Oak,5 => => id bigint, name text, n bigint / \\N|\\N|\\N / 1|Oak|5
+            id,name,n~,,kg~1,Oak,5 => --header-line=1 => id bigint, name text, n text / \\N|\\N|kg / 1|Oak|5
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
@@ -125,6 +130,10 @@ class SourceFileTest {
             name,note,n~Elm,x,10~Oak,y,20~All,-,30 => line 4: "All - 30" looks like a summary row
             name,lane,n~Elm,x,10~Oak,y,20~All,All,30 => line 4: "All All 30" looks like a summary row
             name,n,mean,share~Elm,1,4,33~Oak,5,6,33~Ash,2,8,33~All,8,6,100 => line 5: "All 8 6 100" looks like a summary row
+            ref,name,n~A,Elm,10~B,Oak,20~,Net,30 => line 4: "Net 30" looks like a summary row
+            name,n~Elm,10~Oak,20~Balance,30 => line 4: "Balance 30" looks like a summary row
+            item,city,weight,price~,,kg,EUR~bolt,Rome,1.5,2.50 => line 2: "kg EUR" looks like a row of units
+            id,day,weight,note~,,[kg],~1,2024-01-31,1.5,x => line 2: "[kg]" looks like a row of units
             code,city~----,----~A,Berlin => line 2: "---- ----" looks like a rule line
             a,b~1,"x" "y" => line 2: text follows the closing quote
             Freight report~~customer~Acme~Elm => the header could be line 1 or line 3
@@ -525,6 +534,21 @@ class SourceFileTest {
                 .isEqualTo("id bigint");
         assertThat(readFile(Path.of("src/test/resources/load/fastparquet_page_v2.parquet"), null))
                 .isEqualTo("flag boolean" + " / t".repeat(8));
+    }
+
+    /** The first row has the earliest timestamp of pandas, which is one nanosecond after the encoding of NaT. */
+    @ParameterizedTest
+    @ValueSource(strings = {"fastparquet_nat.parquet", "fastparquet_nat_int96.parquet"})
+    void refusesMissingTimestampInRequiredColumn(String fileName) {
+        assertThatThrownBy(() -> readFile(Path.of("src/test/resources/load", fileName), null))
+                .hasMessageContainingAll("row 2, column \"paid_at\"", "NaT");
+    }
+
+    @Test
+    @ExpectedToFail("YL4")
+    void readsPyArrowFileThatFastparquetAppendedTo() throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_appended.parquet"), null))
+                .isEqualTo("id bigint / 1 / 2");
     }
 
     /** The file has gzip pages in row groups of 8 rows and 1, and {@code lane} is categorical. */
