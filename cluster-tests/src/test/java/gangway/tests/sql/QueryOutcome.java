@@ -24,7 +24,7 @@ import org.postgresql.jdbc.PgResultSet;
 /** The result of a statement as text, or its error. {@code sqlState} is null on success. */
 record QueryOutcome(
         List<String> columnNames, List<String> columnTypes, List<List<String>> rows, String sqlState, String message) {
-    private static final Set<String> FRACTIONAL_TYPES = Set.of("numeric", "float4", "float8");
+    private static final Set<String> FRACTIONAL_TYPES = Set.of("float4", "float8");
     private static final int MAX_REPORTED_ROW_COUNT = 5;
 
     static QueryOutcome executeSql(Connection connection, String sql) {
@@ -66,7 +66,7 @@ record QueryOutcome(
         assertThat(executeSql(connection, sql).message).as("error of %s", sql).isNull();
     }
 
-    /** Describes how this differs from {@code expected}. Numbers must be exactly equal, apart from trailing zeros. */
+    /** Describes how this differs from {@code expected}. Numbers must be exactly equal, and numerics must have the same scale. */
     Optional<String> findDifference(QueryOutcome expected, boolean isOrdered) {
         if (!Objects.equals(sqlState, expected.sqlState)) {
             return Optional.of("error %s %s, expected %s".formatted(sqlState, message, expected.sqlState));

@@ -131,11 +131,17 @@ final class RandomDefinitionTest {
             }
         }
 
-        /** A statement can have several errors, of which the servers need not report the same. */
+        /** An {@code ALTER TABLE} of a type or with several actions can have several errors, in either order. */
         private QueryOutcome compareOutcomes(String oracleSql, String gangwaySql) {
             QueryOutcome expected = QueryOutcome.executeSql(oracle, oracleSql);
             QueryOutcome actual = QueryOutcome.executeSql(gangway, gangwaySql);
-            if (expected.isSuccess() || actual.isSuccess() || actual.sqlState().startsWith("XX")) {
+            // For the oracle, a missing prepared statement is a missing view.
+            boolean allowsOtherError = gangwaySql.matches("ALTER TABLE .*(, ADD|, ALTER|, DROP| TYPE) .*")
+                    || ("26000".equals(actual.sqlState()) && "42P01".equals(expected.sqlState()));
+            if (!allowsOtherError
+                    || expected.isSuccess()
+                    || actual.isSuccess()
+                    || actual.sqlState().startsWith("XX")) {
                 actual.findDifference(expected, false).ifPresent(difference -> {
                     throw new AssertionError(
                             difference + ": " + (gangwaySql.equals(COLUMNS_SQL) ? "columns" : gangwaySql));

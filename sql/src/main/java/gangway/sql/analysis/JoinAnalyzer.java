@@ -63,8 +63,8 @@ final class JoinAnalyzer {
                         "column name \"" + name + "\" appears more than once in USING clause");
             }
             context.references.recordColumns(List.of(leftValue, rightValue));
-            mergedFields.add(new Field(name, mergeColumns(join.kind(), leftValue, rightValue)));
             equalities.add(FunctionRegistry.resolveOperator("=", leftValue, rightValue));
+            mergedFields.add(new Field(name, mergeColumns(join.kind(), leftValue, rightValue)));
         }
         NodeBuilder builder = new NodeBuilder(
                 context, createJoin(join.kind(), left.node(), right.node(), Expressions.combineConjuncts(equalities)));
