@@ -9,6 +9,7 @@ import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.sort.RadixSorter;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.JoinInequality;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,11 @@ final class PeriodIndex {
     /** Replaces the search if it is small enough. */
     private @Nullable PeriodGrid grid;
 
-    private PeriodIndex(int probeColumn, int keyCount, int rowCount) {
+    /** Whether each position has a bound that is not NULL. One without any also accepts a NULL value. */
+    private final BitSet boundedPositions;
+
+    private PeriodIndex(int probeColumn, int keyCount, int rowCount, BitSet boundedPositions) {
+        this.boundedPositions = boundedPositions;
         this.probeColumn = probeColumn;
         entryOffsets = new int[keyCount + 1];
         // The search of a key without entries reads one element past them.
@@ -49,9 +54,11 @@ final class PeriodIndex {
         }
         int rowCount = keyOffsets[keyOffsets.length - 1];
         boolean[] isEmpty = new boolean[rowCount];
-        long[] startByPosition = readBounds(layout, period.start(), payload, isEmpty);
-        long[] endByPosition = readBounds(layout, period.end(), payload, isEmpty);
-        PeriodIndex index = new PeriodIndex(JoinLayout.getProbeColumn(period.start()), keyOffsets.length - 1, rowCount);
+        BitSet boundedPositions = new BitSet(rowCount);
+        long[] startByPosition = readBounds(layout, period.start(), payload, isEmpty, boundedPositions);
+        long[] endByPosition = readBounds(layout, period.end(), payload, isEmpty, boundedPositions);
+        PeriodIndex index = new PeriodIndex(
+                JoinLayout.getProbeColumn(period.start()), keyOffsets.length - 1, rowCount, boundedPositions);
         RadixSorter sorter = new RadixSorter(index.starts, index.positions, checkpoint);
         for (int keyId = 0, entryCount = 0; keyId + 1 < keyOffsets.length; keyId++) {
             int firstEntry = entryCount;
@@ -79,7 +86,11 @@ final class PeriodIndex {
 
     /** Returns the inclusive form of {@code bound} at each position, and flags the positions at which it accepts no value. */
     private static long[] readBounds(
-            TableLayout layout, JoinInequality bound, BuildPayload payload, boolean[] isEmpty) {
+            TableLayout layout,
+            JoinInequality bound,
+            BuildPayload payload,
+            boolean[] isEmpty,
+            BitSet boundedPositions) {
         BuildPayload.Reader reader = payload.createReader();
         long[] bounds = new long[isEmpty.length];
         long unbounded = bound.isUpperBound() ? Long.MAX_VALUE : Long.MIN_VALUE;
@@ -93,6 +104,9 @@ final class PeriodIndex {
                 bounds[start + index] = column.isNull(index) ? unbounded : value + adjustment;
                 isEmpty[start + index] |=
                         column.isNull(index) ? !bound.acceptsNull() : adjustment != 0 && value == ~unbounded;
+                if (!column.isNull(index)) {
+                    boundedPositions.set(start + index);
+                }
             }
         }
         return bounds;
@@ -128,7 +142,10 @@ final class PeriodIndex {
             int[] isAccepted = lastEntries;
             int[] rows = candidates.getRows();
             for (int index = 0, matchCount = 0; index < count; index++) {
-                isAccepted[index] = nulls != null && nulls[rows[index]] ? 0 : ~matches[index] >>> 31;
+                int position = matches[index];
+                boolean rejectsNull =
+                        nulls != null && nulls[rows[index]] && position >= 0 && boundedPositions.get(position);
+                isAccepted[index] = rejectsNull ? 0 : ~position >>> 31;
                 matches[matchCount] = matches[index];
                 matchCount += isAccepted[index];
             }

@@ -3,10 +3,12 @@ package gangway.planner.physical;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.SpecialForms;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinStrategy.Movement;
+import gangway.sql.algebra.Nullability;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -273,12 +275,18 @@ final class JoinStrategies {
             for (KeyPair key : condition.keys()) {
                 if (probeKeys.contains(key.probe())
                         && buildKeys.contains(key.build())
-                        && key.probe().type().equals(key.build().type())) {
+                        && key.probe().type().equals(key.build().type())
+                        && isNullInPaddedRow(key.probe())
+                        && isNullInPaddedRow(key.build())) {
                     keys.getLast().add(SpecialForms.createCoalesce(List.of(key.probe(), key.build())));
                     keys.getLast().add(SpecialForms.createCoalesce(List.of(key.build(), key.probe())));
                 }
             }
         });
         return keys.stream().anyMatch(Set::isEmpty) ? List.of() : keys;
+    }
+
+    private static boolean isNullInPaddedRow(Expression key) {
+        return Nullability.propagatesNull(key, Expressions.getColumnIndexes(key));
     }
 }
