@@ -10,6 +10,7 @@ import gangway.plan.DistributedPlan;
 import gangway.plan.ExecutablePlan;
 import gangway.plan.LocalPlan;
 import gangway.plan.PlanNotes;
+import gangway.plan.Stage;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
@@ -40,7 +41,9 @@ public final class BoundQuery {
     private final BoundPlan plan;
     private final Map<VirtualTableDefinition, List<? extends List<? extends @Nullable Object>>> virtualRows =
             new HashMap<>();
-    private final IdentityHashMap<ExecutablePlan, Schedule> schedules = new IdentityHashMap<>(1);
+
+    /** A plan that was resized for its grant shares the stages of the original. */
+    private final IdentityHashMap<Stage, Schedule> schedules = new IdentityHashMap<>(1);
 
     BoundQuery(CachedStatement statement, Bindings bindings, DataLayout layout, VirtualTableReader virtualTables) {
         this.statement = statement;
@@ -81,21 +84,21 @@ public final class BoundQuery {
             BoundPlan fallback = statement.bindPlan(bindings, target.layout(), /* assumesColocation= */ false);
             schedule = requireNonNull(schedulePlan(fallback, target), "a plan without co-location has no schedule");
         }
-        schedules.put(schedule.plan(), schedule);
+        schedules.put(schedule.plan().getRootStage(), schedule);
         return schedule.plan();
     }
 
     /** Returns the lines of {@code EXPLAIN} for a plan that this object returned. */
     public List<String> explainPlan(ExecutablePlan executablePlan, DataLayout layout, PlanNotes notes) {
         SessionValues session = bindings.context().getSession();
-        return executablePlan instanceof LocalPlan localPlan
-                ? PlanFormatter.formatLocalPlan(localPlan, plan, session)
-                : PlanFormatter.formatSchedule(
-                        requireNonNull(schedules.get(executablePlan), "executablePlan is from another query"),
-                        plan,
-                        layout,
-                        session,
-                        notes);
+        if (executablePlan instanceof LocalPlan localPlan) {
+            return PlanFormatter.formatLocalPlan(localPlan, plan, session);
+        }
+        DistributedPlan distributedPlan = (DistributedPlan) executablePlan;
+        Schedule original =
+                requireNonNull(schedules.get(distributedPlan.getRootStage()), "executablePlan is from another query");
+        return PlanFormatter.formatSchedule(
+                new Schedule(distributedPlan, original.stageRowCounts()), plan, layout, session, notes);
     }
 
     private @Nullable Schedule schedulePlan(BoundPlan boundPlan, ExecutionTarget target) {

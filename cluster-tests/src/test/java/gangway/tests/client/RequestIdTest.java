@@ -1,10 +1,12 @@
 package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.StringReader;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -49,6 +51,18 @@ class RequestIdTest extends ClientTestBase {
 
         assertThat(runScript(otherClient, script.formatted(setId))).isEqualTo(counts);
         client.assertRows("SELECT sum(n) FROM report", expectedSum);
+    }
+
+    @Test
+    void repeatIgnoresTheRoleOfAnEarlierTransaction() throws SQLException {
+        try (Connection original = cluster.openConnection(0, "admin");
+                Statement statement = original.createStatement()) {
+            statement.execute("CREATE TEAM earlier_role");
+            statement.execute("BEGIN; SET LOCAL ROLE earlier_role; COMMIT");
+            statement.execute(setId + "; CREATE SCHEMA after_role");
+        }
+
+        assertThatNoException().isThrownBy(() -> cluster.executeSql(setId + "; CREATE SCHEMA after_role"));
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -203,6 +204,65 @@ final class QueuedTicketTest {
         assertThat(cluster.queryRows("SELECT name, is_present FROM registry, findings"))
                 .containsExactly("sales|t");
         assertThat(cluster.queryRows("SELECT name FROM orphans")).isEmpty();
+    }
+
+    @Test
+    void readsOneVersionWhileTablesAreDropped() throws Exception {
+        createPausedTeam("archivist");
+        cluster.executeSql(
+                "CREATE TABLE retired (name text)",
+                "CREATE TABLE notes AS SELECT 'period_' || id AS name FROM generate_series(0, 199) id",
+                "CREATE TABLE lost_notes (name text)",
+                "GRANT ALL ON retired, notes, lost_notes TO archivist",
+                IntStream.range(0, 200)
+                        .mapToObj("CREATE TABLE period_%s (id integer);"::formatted)
+                        .collect(Collectors.joining()),
+                "ALTER TEAM archivist RESUME");
+        int ticketCount = 0;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> drops = executor.submit(() -> {
+                cluster.executeSql(IntStream.range(0, 200)
+                        .mapToObj("DROP TABLE period_%1$s; INSERT INTO retired VALUES ('period_%1$s')"::formatted)
+                        .toArray(String[]::new));
+                return null;
+            });
+            do {
+                submitStatement(
+                        0,
+                        "archivist",
+                        "INSERT INTO lost_notes TABLE notes EXCEPT SELECT relname FROM pg_class EXCEPT TABLE retired");
+            } while (++ticketCount < 200 && !drops.isDone());
+            drops.get();
+        }
+
+        waitForStates("archivist", "succeeded|" + ticketCount);
+        assertThat(cluster.queryRows("TABLE lost_notes")).isEmpty();
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void plansWithinTheCommittedThreadLimit() throws Exception {
+        createPausedTeam("raised");
+        cluster.executeSql(
+                "ALTER TEAM raised SET (thread_limit = 2)",
+                "ALTER TEAM raised RESUME",
+                "INSERT INTO raised_orders SELECT generate_series(101, 1000000)");
+
+        cluster.executeSql("""
+                ALTER TEAM raised SET (thread_limit = 32); SET ROLE raised;
+                CREATE TABLE raised_total AS
+                SELECT count(*) FROM raised_orders a JOIN raised_orders b ON a.id = b.id % 1000 + 1 WHERE md5(a.id::text) <> ''""");
+
+        assertThat(cluster.queryRows("TABLE raised_total")).containsExactly("1000000");
+    }
+
+    @Test
+    void explainsAPlanThatWasResizedForItsGrant() throws Exception {
+        cluster.executeSql("CREATE TABLE explained AS SELECT 1 AS id");
+
+        assertThat(cluster.queryRows(
+                        "EXPLAIN ANALYZE SELECT id FROM explained, pg_tables WHERE tablename = 'explained'"))
+                .contains("Rows: 1");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.control.catalog.Catalog;
 import gangway.control.health.WorkerHealth;
 import gangway.control.ticket.Demand;
+import gangway.coordinator.cluster.ControlPlane;
 import gangway.node.NodeTimer;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
@@ -33,6 +34,7 @@ final class PlanSelector {
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerHealth health;
+    private final ControlPlane controlPlane;
 
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
@@ -42,6 +44,7 @@ final class PlanSelector {
         this.work = work;
         this.team = team;
         health = services.workers().getHealth();
+        controlPlane = services.controlPlane();
     }
 
     DistributedPlan createPlan(Catalog catalog) {
@@ -74,10 +77,13 @@ final class PlanSelector {
 
     private DistributedPlan callPlanner(Catalog catalog, Set<Integer> avoidedWorkers, boolean allowsRemoteWriters) {
         long nowMillis = NodeTimer.readClockMillis();
+        // The managers check the committed limit, which the transaction may have raised in its catalog.
+        int maxThreadCount = Math.min(
+                catalog.getMaxVectorThreads(team), controlPlane.getCatalog().getMaxVectorThreads(team));
         return work.planner()
                 .apply(new ExecutionTarget(
                         catalog,
-                        Math.min(catalog.getMaxVectorThreads(team), work.maxThreadsPerWorker()),
+                        Math.min(maxThreadCount, work.maxThreadsPerWorker()),
                         avoidedWorkers,
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
                         allowsRemoteWriters));

@@ -164,7 +164,7 @@ public final class RequestIds {
     /** The time zone is not hashed, because drivers take it from their host, and a retry may run on another. */
     public long hashStatement(String sql, List<@Nullable Object> parameterValues) {
         return StatementDigest.hashStatement(
-                session.getLatestIdentity().team(),
+                session.resolveTeam(),
                 List.of(session.getSettings().getValue(Setting.SEARCH_PATH)),
                 sql,
                 parameterValues);

@@ -13,6 +13,7 @@ import gangway.expression.SessionValues;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -46,6 +47,9 @@ public final class SessionState {
     private volatile StatementStart statement = new StatementStart("", readClockMicros(), 0);
 
     private @Nullable Future<?> timer;
+
+    /** The setting from which {@link #latestIdentity} was derived. */
+    private @Nullable String latestRole;
 
     public SessionState(
             CoordinatorServices services,
@@ -115,6 +119,7 @@ public final class SessionState {
     public CatalogView getCatalogView() {
         CatalogView view = createCatalogView(transaction.getCatalog(), getSettings());
         latestIdentity = view.getAccess().identity();
+        latestRole = getSettings().findRole();
         return view;
     }
 
@@ -204,8 +209,14 @@ public final class SessionState {
         transaction.startDataAccess(latestIdentity.team());
     }
 
-    /** Waits until the catalog replica includes every commit that preceded this call. */
+    /**
+     * Waits until the catalog replica includes every commit that preceded this call. A detached statement keeps its version,
+     * which is that of its grant, or was synchronized when its session opened.
+     */
     public void synchronizeCatalog() {
+        if (client.equals(SessionClient.DETACHED)) {
+            return;
+        }
         transaction.setFixedReplica(null);
         reportMissingLeader();
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
@@ -390,6 +401,15 @@ public final class SessionState {
             synchronizeCatalog();
         }
         latestIdentity = services.authenticator().getIdentity(transaction.getCatalog(), login, settings.findRole());
+        latestRole = settings.findRole();
+    }
+
+    /** Returns the team of the next statement, which differs from the latest if a commit or rollback has restored the role. */
+    String resolveTeam() {
+        if (!Objects.equals(latestRole, getSettings().findRole())) {
+            checkRole(getSettings());
+        }
+        return latestIdentity.team();
     }
 
     public RequestIds getRequestIds() {
