@@ -13,6 +13,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
@@ -90,6 +91,21 @@ final class TicketLifeCycleTest {
         cluster.advanceTime(1_000);
 
         assertThat(first.controller.getCatalog().teams()).containsOnlyKeys("a");
+        assertThat(cluster.getState(first.submitRead("a", 1))).isEqualTo(TicketState.RUNNING);
+    }
+
+    @Test
+    void reportsTheLossOfAWorkerThatAForcedRecoveryOmits() {
+        ClusterStateMachine survivor = new ClusterStateMachine(cluster.manager.createSnapshot());
+        cluster.workers.add(new WorkerIdentity("added", 9, "added", "host", 8, 8));
+        cluster.advanceTime(1_000);
+        cluster.workers.removeLast();
+
+        cluster.manager.restoreSnapshot(survivor.createRecoverySnapshot(0));
+        cluster.advanceTime(1_000);
+
+        assertThat(first.listEffects(CoordinatorEffect.WorkerLost.class))
+                .containsExactly(new CoordinatorEffect.WorkerLost(2));
         assertThat(cluster.getState(first.submitRead("a", 1))).isEqualTo(TicketState.RUNNING);
     }
 

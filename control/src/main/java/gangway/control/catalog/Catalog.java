@@ -248,15 +248,16 @@ public record Catalog(
                 .orElse(null);
     }
 
-    /** Returns the workers that were alive in {@code earlier} and have since died or restarted. */
+    /** Returns the workers that were alive in {@code earlier} and have since died, restarted or been omitted by a forced recovery. */
     public List<Integer> findLostWorkers(Catalog earlier) {
         if (workers.equals(earlier.workers)) {
             return List.of();
         }
         List<Integer> lostWorkers = new ArrayList<>();
         for (Worker before : earlier.workers) {
-            Worker after = getWorker(before.index());
-            if (before.isAlive() && (!after.isAlive() || after.registrationIndex() != before.registrationIndex())) {
+            Worker after = before.index() < workers.size() ? getWorker(before.index()) : null;
+            if (before.isAlive()
+                    && (after == null || !after.isAlive() || after.registrationIndex() != before.registrationIndex())) {
                 lostWorkers.add(before.index());
             }
         }
