@@ -37,4 +37,5 @@ both. The leader changed after each cut and then stayed. No statement failed, th
 ## Cost
 
 Two new messages between managers, one of them five times a second. A single node that reaches a follower but not the leader now causes an
-election. A transfer that fails stops commits for 500 ms, at most every 5 s. A manager that has handed over is not chosen for a transfer for 30 s.
+election. A transfer that fails stops commits for 500 ms, at most every 5 s. A manager that has handed over is not chosen for a transfer for 30 s,
+except as in [YM2](YM2-cooldown-keeps-unreachable-leader.md).

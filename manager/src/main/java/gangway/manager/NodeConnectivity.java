@@ -2,6 +2,7 @@ package gangway.manager;
 
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
+import gangway.manager.raft.RaftReplica;
 import gangway.transport.NodeAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +30,7 @@ final class NodeConnectivity {
     long computePriority(long nowMillis) {
         long coordinatorCount = countNodes(expiryMillisByCoordinator, nowMillis);
         long workerCount = countNodes(expiryMillisByWorker, nowMillis);
-        return ((coordinatorCount * workerCount) << Integer.SIZE) + coordinatorCount + workerCount;
+        return coordinatorCount * workerCount * RaftReplica.MIN_SERVING_PRIORITY + coordinatorCount + workerCount;
     }
 
     private static int countNodes(Map<NodeAddress, Long> expiryMillisByNode, long nowMillis) {

@@ -5,10 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader hands over to a follower with a higher priority. Constant priorities cause no cycle, because
- * each transfer raises the leader's. Varying ones cause at most one transfer by each member in {@link #COOLDOWN_MILLIS}.
+ * each transfer raises the leader's. Varying ones cause at most one transfer by each member in {@link #COOLDOWN_MILLIS},
+ * unless the leader can serve no request.
  */
 final class LeadershipTransfer {
-    /** For this long after it has handed over, a member does not report its priority. */
+    /** For this long after it has handed over, a member replaces only a leader that can serve no request. */
     static final long COOLDOWN_MILLIS = 30_000;
 
     private static final long REPORT_INTERVAL_MILLIS = 200;
@@ -30,6 +31,7 @@ final class LeadershipTransfer {
     private final @Nullable Interval[] higherPriorityIntervals;
     private long priority;
     private long nextReportMillis = Long.MIN_VALUE;
+    private long cooldownEndMillis = Long.MIN_VALUE;
     private long nextTransferMillis = Long.MIN_VALUE;
     private int successor = HardState.NO_MEMBER;
     private int transferTerm;
@@ -39,8 +41,8 @@ final class LeadershipTransfer {
         higherPriorityIntervals = new Interval[memberCount];
     }
 
-    long getPriority() {
-        return priority;
+    PriorityReport createReport(int term, long nowMillis) {
+        return new PriorityReport(term, priority, nowMillis < cooldownEndMillis);
     }
 
     void setPriority(long priority) {
@@ -67,15 +69,16 @@ final class LeadershipTransfer {
         long startMillis = previous == null || nowMillis - previous.endMillis() > MAX_REPORT_GAP_MILLIS
                 ? nowMillis
                 : previous.startMillis();
-        higherPriorityIntervals[follower] = report.priority() > priority ? new Interval(startMillis, nowMillis) : null;
-        if (report.priority() > priority
-                && nowMillis - startMillis >= PERSISTENCE_MILLIS
-                && nowMillis >= nextTransferMillis) {
+        boolean isPreferred = report.isInCooldown()
+                ? priority < RaftReplica.MIN_SERVING_PRIORITY && report.priority() >= RaftReplica.MIN_SERVING_PRIORITY
+                : report.priority() > priority;
+        higherPriorityIntervals[follower] = isPreferred ? new Interval(startMillis, nowMillis) : null;
+        if (isPreferred && nowMillis - startMillis >= PERSISTENCE_MILLIS && nowMillis >= nextTransferMillis) {
             successor = follower;
             transferTerm = report.term();
             deadlineMillis = nowMillis + TIMEOUT_MILLIS;
             nextTransferMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-            nextReportMillis = nowMillis + COOLDOWN_MILLIS;
+            cooldownEndMillis = nowMillis + COOLDOWN_MILLIS;
         }
     }
 

@@ -34,8 +34,8 @@ public sealed interface PeerMessage {
 
     record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}
 
-    /** Tells the leader the sender's {@link RaftReplica#setPriority priority}. */
-    record PriorityReport(int term, long priority) implements PeerMessage {}
+    /** Tells the leader the sender's {@link RaftReplica#setPriority priority}, and whether it has recently handed over. */
+    record PriorityReport(int term, long priority, boolean isInCooldown) implements PeerMessage {}
 
     /** The leader's request that a follower whose log ends at {@code lastPosition} campaign without a pre-vote. */
     record ElectionRequest(int term, LogPosition lastPosition) implements PeerMessage {}

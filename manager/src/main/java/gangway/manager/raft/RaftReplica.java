@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If a method throws, the replica must be discarded. The cause is an {@link IOException} if the storage failed.
  */
 public final class RaftReplica {
+    /** A leader with a lower {@link #setPriority priority} can serve no request. */
+    public static final long MIN_SERVING_PRIORITY = 1L << Integer.SIZE;
+
     private static final long PROBE_INTERVAL_MILLIS = 100;
 
     /** Fencing forces an election, so a restarted member first waits this long for all members to reply. */
@@ -189,7 +192,7 @@ public final class RaftReplica {
         if (status == Status.LEADING && successor != HardState.NO_MEMBER && currentDriver.isCaughtUp(successor)) {
             sendMessage(new ElectionRequest(getTerm(), log.getLastPosition()), successor);
         } else if (status == Status.FOLLOWING && transfer.tryStartReport(nowMillis)) {
-            sendMessage(new PriorityReport(getTerm(), transfer.getPriority()), currentDriver.getLeader());
+            sendMessage(transfer.createReport(getTerm(), nowMillis), currentDriver.getLeader());
         }
     }
 

@@ -74,13 +74,26 @@ final class LeadershipTransferTest {
     }
 
     @Test
+    void replacesALeaderThatCanServeNoRequestDuringTheCooldown() {
+        startGroup(3);
+        followers.getFirst().crash();
+        for (Member expectedLeader : List.of(followers.getLast(), leader)) {
+            expectedLeader.replica.setPriority(RaftReplica.MIN_SERVING_PRIORITY);
+            getLeader().replica.setPriority(10);
+            group.runFor(2000);
+
+            assertThat(getLeader()).isSameAs(expectedLeader);
+        }
+    }
+
+    @Test
     void keepsCommittingIfTheSuccessorNeverCatchesUp() {
         startGroup(3);
         int expectedCount = group.runFor(20_000);
         Member successor = followers.getFirst();
         successor.crash();
-        RaftPacket report =
-                new RaftPacket(0, 0, new PeerMessage.PriorityReport(leader.lastSentMessage.term(), Long.MAX_VALUE));
+        RaftPacket report = new RaftPacket(
+                0, 0, new PeerMessage.PriorityReport(leader.lastSentMessage.term(), Long.MAX_VALUE, false));
         int committedCount = 0;
         for (int count = 0; count < 100; count++) {
             leader.receivePacket(successor.index, report);
