@@ -186,11 +186,17 @@ public sealed interface CatalogChange {
      * Creates a team. Its default {@code thread_limit} is at most the smallest capacity of a worker.
      *
      * @param setsCreationVersion false only in logs of 0.4.0 and earlier
+     * @param detachesEarlierObjects whether the team gets no object or privilege of a dropped team of its name; false only in old logs
      */
-    record CreateTeam(String name, TeamOptions options, boolean ifNotExists, boolean setsCreationVersion)
+    record CreateTeam(
+            String name,
+            TeamOptions options,
+            boolean ifNotExists,
+            boolean setsCreationVersion,
+            boolean detachesEarlierObjects)
             implements MembershipChange {
         public CreateTeam(String name, TeamOptions options, boolean ifNotExists) {
-            this(name, options, ifNotExists, true);
+            this(name, options, ifNotExists, true, true);
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,10 @@ final class MembershipEditor {
 
     private void createTeam(CatalogChange.CreateTeam create) {
         if (draft.teams.get(create.name()) == null) {
+            // The administrator's team owns the schema public before it exists.
+            if (create.detachesEarlierObjects() && !create.name().equals(User.ADMINISTRATOR_NAME)) {
+                detachEarlierObjects(create.name());
+            }
             Worker smallest = findSmallestWorker();
             int defaultLimit = Math.min(
                     TeamSettings.DEFAULT.threadLimit(),
@@ -113,6 +118,34 @@ final class MembershipEditor {
                     create.setsCreationVersion() ? draft.version : 0));
         } else if (!create.ifNotExists()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(create.name()));
+        }
+    }
+
+    /** Releases up to 0.4.0 could commit a grant or an object after its team was dropped. */
+    private void detachEarlierObjects(String team) {
+        DefinitionEditor editor = new DefinitionEditor(draft);
+        AttributeChange revocation = new AttributeChange.RevokePrivileges(team, EnumSet.allOf(Privilege.class));
+        draft.schemas.asMap().forEach((name, attributes) -> {
+            if (attributes.namesRole(team)) {
+                checkNotOwner(team, attributes, "schema " + name);
+                editor.applyChange(new CatalogChange.AlterSchemaAttributes(name, revocation));
+            }
+        });
+        draft.relationIds.asMap().forEach((name, id) -> {
+            ObjectAttributes attributes = new PreconditionChecker(draft).getAttributes(id);
+            if (attributes.namesRole(team)) {
+                checkNotOwner(team, attributes, "relation " + name);
+                editor.applyChange(new CatalogChange.AlterRelationAttributes(id, revocation));
+            }
+        });
+    }
+
+    private static void checkNotOwner(String team, ObjectAttributes attributes, String objectName) {
+        if (attributes.owner().equals(team)) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot create team \"%s\" because a dropped team of that name owns %s".formatted(team, objectName),
+                    "Drop that object, or change its owner.");
         }
     }
 

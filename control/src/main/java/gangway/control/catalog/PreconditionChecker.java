@@ -116,7 +116,7 @@ final class PreconditionChecker {
                 : draft.requireTable(relationId).definition().name();
     }
 
-    private ObjectAttributes getAttributes(long relationId) {
+    ObjectAttributes getAttributes(long relationId) {
         View view = draft.views.get(relationId);
         return view != null ? view.attributes() : draft.requireTable(relationId).attributes();
     }
