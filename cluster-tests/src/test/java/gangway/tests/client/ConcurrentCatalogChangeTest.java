@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit fails if what its statements saw, or the privileges that they needed, have changed meanwhile. */
 final class ConcurrentCatalogChangeTest extends ClientTestBase {
@@ -136,6 +137,22 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
             try (SqlClient session = connect(0, user)) {
                 session.assertError("42501", expandNames("SET ROLE #hr"));
                 session.execute(expandNames("SET ROLE #sales"));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VACUUM", "ANALYZE"})
+    void maintainsAllTablesWhileOneIsDropped(String sql) throws SQLException {
+        try (SqlClient session = connect(0, prefix + "lee")) {
+            session.execute(expandNames("INSERT INTO #s.owned VALUES (1)"));
+            for (int count = 0; count < 40; count++) {
+                session.execute(expandNames("CREATE TABLE #s.staging AS SELECT 1 AS id"));
+
+                var drop = otherClient.startStatement(expandNames("DROP TABLE #s.staging"));
+                var maintenance = session.startStatement(sql);
+
+                assertThat(List.of(drop.join(), maintenance.join())).containsOnly("00000");
             }
         }
     }

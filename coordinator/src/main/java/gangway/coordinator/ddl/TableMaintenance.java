@@ -2,6 +2,8 @@ package gangway.coordinator.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
@@ -35,9 +37,20 @@ final class TableMaintenance {
             vacuumTables(tables, statement.options().contains("full"));
         }
         if (statement.options().contains("analyze")) {
-            tables.forEach(new TableAnalysis(session, queries)::analyzeTable);
+            tables.forEach(table -> analyzeTable(
+                    table, /* skipsDroppedTable= */ statement.tables().isEmpty()));
         }
         return statement.commandTag();
+    }
+
+    private void analyzeTable(TableDefinition table, boolean skipsDroppedTable) {
+        try {
+            new TableAnalysis(session, queries).analyzeTable(table);
+        } catch (SqlException exception) {
+            if (!skipsDroppedTable || exception.getState() != SqlState.UNDEFINED_TABLE) {
+                throw exception;
+            }
+        }
     }
 
     /** Without names, a statement applies to all tables that the user owns. */

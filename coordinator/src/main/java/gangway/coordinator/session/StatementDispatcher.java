@@ -157,6 +157,8 @@ final class StatementDispatcher {
                 transactionControl.flushInserts();
             }
             result = execution.get();
+        } else if (prepared.syntax() instanceof SchemaStatement.Maintain) {
+            result = retry.executeWrite(prepared, () -> transactionControl.retryAsRepeat(execution));
         } else {
             result = transactionControl.retryAsRepeat(execution);
         }
