@@ -23,4 +23,4 @@ so the worker does not delete that log file, and the manager keeps its log as a 
 
 ## Cost
 
-A segment log file with a permanent error stays on disk. A lone manager with one in its log needs `gangway recover`.
+A segment log file with an error stays on disk until the repair. A lone manager with one in its log needs `gangway recover`.

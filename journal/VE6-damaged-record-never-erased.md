@@ -20,7 +20,7 @@ comparison with the catalog has found each table complete on this worker.
 Two simpler designs were rejected. Erasing at the start would destroy the last copy of a segment after a transient
 misread. Erasing when the record's segment is repaired or deleted relies on an id that may be the damaged part.
 
-A log file that had a read error is left alone until a start can read it.
+For a log file that had a read error, see [YM6](YM6-unreadable-log-file-never-erased.md).
 
 ## Test
 

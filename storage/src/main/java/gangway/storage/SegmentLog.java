@@ -88,8 +88,10 @@ final class SegmentLog {
     /** The files that have lost records, or were sealed, since the latest {@link #reclaimSpace}. */
     private final Set<LogFile> changedFiles = new LinkedHashSet<>();
 
-    /** These files are never deleted, because their read error may be transient. */
+    /** These files stay until {@link #deleteDamagedRecords}, because their read error may be transient. */
     private final Set<LogFile> unreadableFiles = new LinkedHashSet<>();
+
+    private boolean deletesUnreadableFiles;
 
     /** The damage that the start has found. */
     private final ListMultimap<LogFile, LogFormat.ByteRange> damagedRanges = ArrayListMultimap.create();
@@ -163,8 +165,10 @@ final class SegmentLog {
         }
     }
 
-    /** Makes {@link #reclaimSpace} erase the damaged records, except in files that had a read error. */
+    /** Makes {@link #reclaimSpace} erase the damaged records, and rewrite the files that had a read error. */
     synchronized void deleteDamagedRecords() {
+        deletesUnreadableFiles = true;
+        changedFiles.addAll(unreadableFiles);
         damagedRanges.forEach((file, range) -> {
             if (files.contains(file) && !unreadableFiles.contains(file)) {
                 file.scheduleErasure(range);
@@ -183,15 +187,18 @@ final class SegmentLog {
     }
 
     private synchronized void reclaimFile(LogFile file) throws IOException {
-        if (!file.equals(activeFile) && file.getLiveByteCount() < file.getByteCount() / MAX_SPACE_AMPLIFICATION) {
+        boolean isSparse =
+                !file.equals(activeFile) && file.getLiveByteCount() < file.getByteCount() / MAX_SPACE_AMPLIFICATION;
+        if (isSparse || (deletesUnreadableFiles && unreadableFiles.contains(file))) {
             moveSegments(file);
         }
-        if (file.getLiveByteCount() == 0 && !unreadableFiles.contains(file)) {
+        if (file.getLiveByteCount() == 0 && (deletesUnreadableFiles || !unreadableFiles.contains(file))) {
             if (file.equals(activeFile)) {
                 activeFile = null;
             }
             file.deleteFile();
             files.remove(file);
+            unreadableFiles.remove(file);
         } else {
             file.recordDeletions();
             file.eraseDeletedRecords();

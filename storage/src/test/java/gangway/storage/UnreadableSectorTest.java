@@ -24,6 +24,10 @@ final class UnreadableSectorTest {
 
         assertThat(log.listSegments()).isEmpty();
         assertThat(file).exists();
+
+        log.deleteDamagedRecords();
+        log.reclaimSpace();
+        assertThat(file).doesNotExist();
     }
 
     /** Compiled code raises the fault of a mapping at some later instruction, which only the thread of a query survives. */
