@@ -1,4 +1,4 @@
-# D17: A manager can refuse its directory in an upgrade from 0.3.0 (open)
+# D17: A manager could refuse its directory in an upgrade from 0.3.0
 
 ## Found by
 
@@ -6,8 +6,8 @@ The comparison of the documents of 0.4.0 with each other. It was not seen in a r
 
 ## Symptom
 
-A manager whose snapshot ends at the last entry of the old release, and includes grants of that entry, stops with a message. It
-rejoins with an empty directory, and no commit is lost.
+A manager whose snapshot ends at the last entry of the old release, and includes grants of that entry, stopped with a message. The
+operator had to empty its directory.
 
 ## Cause
 
@@ -17,13 +17,17 @@ not affected.
 
 ## Fix
 
-None was built. The grants cannot be undone, because the snapshot lacks the state before them. The manager would have to fetch
-the leader's snapshot although its own log is complete, for which the Raft library has no request.
+The manager now discards that snapshot, and catches up as after a damaged file. It keeps its term and `*.damaged` copies, and
+does not vote as an intact member until it has the log again.
+
+The grants cannot be undone instead, because the snapshot lacks the state before them. If a majority of the managers have such a
+snapshot and the leader does not, they wait for a forced recovery from the leader's directory, which has every commit.
 
 ## Test
 
-`AdmissionPolicyTest.followsUpgradedLeaderFromSnapshotWithUnloggedGrants` is expected to fail.
+`UnloggedGrantsTest` starts three managers on constructed directories, and failed without the fix. It replaces a test that was
+expected to fail, which asked the state machine to continue from that snapshot, and so to differ from the leader's.
 
 ## Cost
 
-None.
+Until it has caught up, the group has one intact log less.

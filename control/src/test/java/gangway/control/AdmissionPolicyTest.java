@@ -22,6 +22,7 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.state.AdmissionPass;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.QueueStatus;
@@ -33,7 +34,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AdmissionPolicyTest {
     /** Each worker has a floor of 2 threads, and 8 others. */
@@ -332,17 +332,15 @@ final class AdmissionPolicyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "D17: the snapshot has grants that no log records",
-            withExceptions = IllegalStateException.class)
-    void followsUpgradedLeaderFromSnapshotWithUnloggedGrants() {
-        long ticketId = coordinator.submitRead("a", 1);
+    void detectsASnapshotWithGrantsThatTheUpgradedLeaderLacks() {
+        coordinator.submitRead("a", 1);
         ClusterStateMachine replica =
                 new ClusterStateMachine(cluster.manager.getState().createSnapshot());
 
-        var _ = replica.applyEntry(new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, null));
-
-        assertThat(replica.getLastAdmissions()).extracting(Admission::ticketId).containsExactly(ticketId);
+        assertThatIllegalStateException()
+                .isThrownBy(
+                        () -> replica.applyEntry(new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, null)))
+                .isInstanceOf(AdmissionPass.UnloggedGrantsException.class);
     }
 
     @Test

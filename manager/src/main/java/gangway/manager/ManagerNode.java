@@ -6,6 +6,7 @@ import gangway.control.catalog.RepairWarmUp;
 import gangway.control.protocol.ClusterStop;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.state.AdmissionPass;
 import gangway.manager.raft.DiskWrite;
 import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
@@ -176,10 +177,23 @@ public final class ManagerNode implements AutoCloseable {
         closeReplica();
         if (Throwables.getRootCause(exception) instanceof IOException cause) {
             LOG.error("Leaving the manager group until {} is writable: {}", config.dataDirectory(), cause.toString());
+        } else if (Throwables.getRootCause(exception) instanceof AdmissionPass.UnloggedGrantsException cause
+                && tryDiscardSnapshot()) {
+            LOG.warn("Copying the leader's state, because {}", cause.getMessage());
         } else {
             // The state machine is deterministic, so reloading it would fail in the same way.
             Thread thread = Thread.currentThread();
             thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
+        }
+    }
+
+    private boolean tryDiscardSnapshot() {
+        try {
+            new RaftFiles(config.dataDirectory(), List.of()).discardSnapshot();
+            return true;
+        } catch (IOException exception) {
+            LOG.error("Cannot discard the snapshot in {}: {}", config.dataDirectory(), exception.toString());
+            return false;
         }
     }
 

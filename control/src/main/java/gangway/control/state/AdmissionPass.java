@@ -30,6 +30,15 @@ public final class AdmissionPass {
         public static final Snapshot EMPTY = new Snapshot(List.of(), false, List.of(), 0);
     }
 
+    /** The snapshot has grants that the log does not lead to, so the state must be rebuilt from another manager's. */
+    public static final class UnloggedGrantsException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        UnloggedGrantsException() {
+            super("this manager's snapshot has grants of the previous release that the other managers lack");
+        }
+    }
+
     private final ApplyContext context;
     private final AdmissionScheduler scheduler;
     private final TicketRegistry tickets;
@@ -72,10 +81,9 @@ public final class AdmissionPass {
                     lastAdmissions);
         }
         if (logged == null) {
-            checkState(
-                    isPending || lastAdmissions.isEmpty(),
-                    "this manager's snapshot has grants of the previous release that the other managers lack;"
-                            + " move its data directory away and start it again");
+            if (!isPending && !lastAdmissions.isEmpty()) {
+                throw new UnloggedGrantsException();
+            }
             // The previous release stopped before it logged its last grants, whose indexes may name files.
             context.stateIndex += SKIPPED_INDEX_COUNT;
         }

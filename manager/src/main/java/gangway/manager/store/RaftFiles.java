@@ -128,6 +128,12 @@ public final class RaftFiles implements RaftStorage, Closeable {
                 state.entries());
     }
 
+    /** Leaves a damaged directory without usable entries. It keeps its term, and copies of both files. */
+    public void discardSnapshot() throws IOException {
+        copyDamagedFiles();
+        Files.delete(snapshotFile);
+    }
+
     /** Keeps both files before they are replaced, because they may hold the only copy of some entries. */
     private void copyDamagedFiles() throws IOException {
         for (Path file : List.of(logFile, snapshotFile)) {
