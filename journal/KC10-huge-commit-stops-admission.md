@@ -16,9 +16,20 @@ also guards Raft and admission.
 
 ## Fix
 
-Open, and not attempted. The next catalog would have to be built outside the lock while later entries are applied, and be
-installed at a log index on which all managers agree. That needs new log records, and a second validation against the commits
-in between.
+Shortened, but open. In a profile of the leader for 8,000 new tables of 400 shards, half of the samples encoded the log entry and the
+coordinators' event, both under the lock. Each `CreateTable` listed the workers of all of its shards, although only the first table
+of a placement group needs them. `PlacementDeduplicator` now omits the repeats.
+
+| Slowest query on another coordinator, three runs each | Before | After |
+| --- | --- | --- |
+| 8,000 tables of 400 shards; seven nodes on four cores of a busy machine | 1.16 to 1.28 s | 0.31 to 0.36 s |
+
+The profile of 8,000 tables with the default shard count shows no such cause. Applying the changes has a seventh of the leader's samples,
+about as much as encoding them or estimating their size. Building the catalog outside the lock would therefore remove little of the wait,
+and was not built. The entry's transfer, its sync and each coordinator's own replay also precede every later grant.
+
+A complete fix must stage a commit in many entries, on managers and coordinators, and validate it again against the commits in
+between. Commits of millions of files were not profiled.
 
 ## Test
 

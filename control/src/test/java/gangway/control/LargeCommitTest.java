@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
@@ -66,6 +67,31 @@ final class LargeCommitTest {
         assertThat(first.listEffects(CoordinatorEffect.RequestCompleted.class))
                 .hasSize(2)
                 .allMatch(completed -> completed.error() == null);
+    }
+
+    @Test
+    void withdrawsOnlyACommitThatHasNotBeenSent() {
+        SqlError error = new SqlError(SqlState.QUERY_CANCELED, "canceled");
+        first.canReceive = false;
+        long sentId = first.controller.allocateId();
+        long unsentId = first.controller.allocateId();
+        first.performEffects(first.controller.commitTransaction(sentId, LARGE_CHANGES, List.of()));
+        first.performEffects(first.controller.commitTransaction(unsentId, LARGE_CHANGES, List.of()));
+        first.performEffects(first.controller.onMessage(
+                "leader",
+                new CoordinatorMessage.RenewalReply("leader", null, null, Long.MAX_VALUE, sentId),
+                cluster.getNowMillis()));
+
+        first.performEffects(first.controller.withdrawCommit(sentId, error));
+        first.performEffects(first.controller.withdrawCommit(unsentId, error));
+        first.canReceive = true;
+        cluster.advanceTime(5_000);
+
+        assertThat(countCommits(cluster.log)).isOne();
+        assertThat(first.listEffects(CoordinatorEffect.RequestCompleted.class))
+                .containsExactly(
+                        new CoordinatorEffect.RequestCompleted(unsentId, error),
+                        new CoordinatorEffect.RequestCompleted(sentId, null));
     }
 
     @Test

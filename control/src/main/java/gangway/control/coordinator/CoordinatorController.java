@@ -164,6 +164,12 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Fails the commit {@code requestId} with {@code error} if it still awaits the leader's permission, which later commands do not. */
+    public List<CoordinatorEffect> withdrawCommit(long requestId, SqlError error) {
+        requests.withdrawCommit(requestId, error);
+        return drainEffects();
+    }
+
     /** Sends a command that has no reply and concerns no query of this coordinator. */
     public List<CoordinatorEffect> sendCommand(Command command) {
         channel.sendCommand(command);

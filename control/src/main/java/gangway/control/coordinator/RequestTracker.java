@@ -75,6 +75,19 @@ final class RequestTracker {
         }
     }
 
+    void withdrawCommit(long requestId, SqlError error) {
+        Command.CommitTransaction commit = largeCommits.get(requestId);
+        if (commit != null && !pendingCommands.containsKey(requestId)) {
+            refuseCommit(commit, error);
+            removeLargeCommit(requestId);
+        }
+    }
+
+    private void refuseCommit(Command.CommitTransaction commit, SqlError error) {
+        effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), error));
+        channel.sendCommand(new Command.AbortWrites(commit.writeIds(), error));
+    }
+
     private boolean refuseIfTooLarge(Command.CommitTransaction commit) {
         long byteCount = CommandBatch.estimateBytes(commit);
         long maxBytes = channel.getMaxCommitBytes();
@@ -89,8 +102,7 @@ final class RequestTracker {
                         + (maxBytes < CommandBatch.MAX_COMMIT_BYTES
                                 ? " An administrator can increase the managers' heap."
                                 : ""));
-        effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), error));
-        channel.sendCommand(new Command.AbortWrites(commit.writeIds(), error));
+        refuseCommit(commit, error);
         return true;
     }
 

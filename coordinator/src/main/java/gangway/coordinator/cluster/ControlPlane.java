@@ -2,11 +2,14 @@ package gangway.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Predicates;
+import com.google.common.collect.Maps;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.InsertMerger;
+import gangway.control.catalog.PlacementDeduplicator;
 import gangway.control.catalog.RepairWarmUp;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
@@ -120,10 +123,19 @@ public final class ControlPlane {
     /** Commits likewise, and fails with SQLSTATE 23505 if one of the ids of {@code request} has been committed. */
     public CompletableFuture<Catalog> commitTransaction(
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
-        List<CatalogChange> committedChanges = InsertMerger.mergeStatistics(changes);
+        List<CatalogChange> committedChanges =
+                PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.mergeStatistics(changes));
         return sendRequest(
                 pendingRequests,
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
+    }
+
+    /** Fails {@code commit}, a result of {@link #commitTransaction}, with {@code error} if it is large and has not been sent. */
+    public void withdrawCommit(CompletableFuture<Catalog> commit, SqlError error) {
+        enqueueStep(_ -> Maps.filterValues(pendingRequests, Predicates.equalTo(commit)).keySet().stream()
+                .findAny()
+                .map(requestId -> controller.withdrawCommit(requestId, error))
+                .orElse(List.of()));
     }
 
     /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. */

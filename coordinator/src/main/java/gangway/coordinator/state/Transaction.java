@@ -515,12 +515,14 @@ public final class Transaction {
                 ? "the catalog will show whether it took effect"
                 : "it took effect if ticket %s succeeds"
                         .formatted(committedWrites.getLast().ticketId());
-        cancellation.setTarget(cause -> CompletableFuture.delayedExecutor(
-                        COMMIT_GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> outcome.completeExceptionally(new SqlException(new SqlError(
-                                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                                "the outcome of the commit is unknown; " + advice)
-                        .withDetail(cause.message())))));
+        cancellation.setTarget(cause -> {
+            controlPlane.withdrawCommit(commit, cause);
+            CompletableFuture.delayedExecutor(COMMIT_GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> outcome.completeExceptionally(new SqlException(new SqlError(
+                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                                    "the outcome of the commit is unknown; " + advice)
+                            .withDetail(cause.message()))));
+        });
         Blocking.awaitFuture(outcome);
     }
 
