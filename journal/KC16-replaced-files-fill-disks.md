@@ -30,6 +30,9 @@ may read any table later. [The alternatives for snapshots](storage-review.md#opt
 `StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` that such pins leave exactly one old copy. They
 replace a test that was expected to fail. It set the pins of a manager that is not yet absent, under which no file may be deleted.
 
+On real processes, with a rewrite every 10 s, a worker's files stayed at 62 from the tenth minute on. Without the fix they kept growing,
+to 75 after 13 minutes. One remained after the manager's return.
+
 ## Cost
 
 That of KS2. An election before the absence is logged restarts the 10 minutes. If two managers are absent, the files that were

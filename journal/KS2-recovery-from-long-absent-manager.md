@@ -35,6 +35,10 @@ In both, the manager's own log lists it as absent, so `gangway recover` now star
 `RecoveryHorizonTest`, `RecoverableLogTest` and `RecoveryLogTest`. The two tests that were expected to fail asked for the files of
 the log's last state. They now ask for those of the state that `RecoverableLog` selects, at each step of the return.
 
+On real processes, a table was rewritten every 10 s while a manager was down for 13 minutes. That manager was stopped as soon as it had
+stored the leader's snapshot. A recovery from it gave the whole table as of its first stop. The previous build gave the 72nd rewrite,
+whose files it keeps for 24 hours. No real cluster ran for that long.
+
 ## Cost
 
 A recovery from a manager that stopped during its catch-up omits what it had fetched, also after an absence of under 24 hours.
