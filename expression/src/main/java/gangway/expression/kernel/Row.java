@@ -22,6 +22,7 @@ import gangway.expression.text.SortKeys;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -156,9 +157,12 @@ public final class Row {
         if (vectors[index] instanceof ObjectVector) {
             context.checkpoint();
         }
-        values[index] = Values.getValue(types[index], vectors[index], rowIndex);
-        if (values[index] instanceof String text) {
-            countSteps(text.length());
+        TextRows rows = textRows[index];
+        if (rows == null || isNull(index)) {
+            values[index] = Values.getValue(types[index], vectors[index], rowIndex);
+        } else {
+            values[index] = Utf8Text.decodeValid(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
+            countSteps(rows.getEnd(rowIndex) - rows.getStart(rowIndex));
         }
         lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
     }

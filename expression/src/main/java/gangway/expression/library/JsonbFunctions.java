@@ -1,8 +1,8 @@
 package gangway.expression.library;
 
-import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import gangway.columnar.TypeKind;
 import gangway.expression.Checkpoints;
 import gangway.expression.kernel.Row;
@@ -107,10 +107,11 @@ final class JsonbFunctions {
                     : container.equals(contained);
         }
         // The elements of an array all have the empty key.
-        ImmutableListMultimap<String, Member> membersByKey = Multimaps.index(JsonText.getMembers(container), member -> {
+        ListMultimap<String, Member> membersByKey = ArrayListMultimap.create();
+        for (Member member : JsonText.getMembers(container)) {
             Checkpoints.passSampledCheckpoint();
-            return member.key();
-        });
+            membersByKey.put(member.key(), member);
+        }
         int stepCount = 0;
         for (Member expected : JsonText.getMembers(contained)) {
             stepCount = Checkpoints.passIfDue(stepCount + container.length());

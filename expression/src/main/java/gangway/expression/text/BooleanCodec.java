@@ -2,7 +2,6 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
@@ -23,7 +22,7 @@ final class BooleanCodec extends TextCodec {
 
     @Override
     public Object parseValue(String text) {
-        return switch (Ascii.toLowerCase(Texts.trimWhitespace(text))) {
+        return switch (Texts.normalizeInput(text)) {
             case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
             case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
             default -> throw ValueErrors.createInvalidText(TypeKind.BOOLEAN, text);

@@ -82,7 +82,7 @@ final class DateTimeCodec extends TextCodec {
             default -> parseIsoTimestamp(bytes, start, end);
         };
         if (value == INVALID) {
-            value = DateTimeParser.parseText(new String(bytes, start, end - start, UTF_8), type.kind(), session);
+            value = DateTimeParser.parseText(Utf8Text.decodeValid(bytes, start, end), type.kind(), session);
         }
         return DateTimes.applyPrecision(value, type);
     }

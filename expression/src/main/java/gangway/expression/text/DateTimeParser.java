@@ -72,7 +72,7 @@ final class DateTimeParser {
     }
 
     private void readTokens() {
-        String input = Ascii.toLowerCase(Texts.trimWhitespace(text));
+        String input = Texts.normalizeInput(text);
         requireSyntax(input.length() <= MAX_LENGTH);
         Matcher token = TOKEN.matcher(input);
         for (int position = 0; position < input.length(); position = token.end()) {

@@ -1,6 +1,5 @@
 package gangway.expression.text;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
@@ -42,7 +41,7 @@ final class FloatCodec extends TextCodec {
 
     @Override
     public Object parseValue(String text) {
-        String trimmed = Ascii.toLowerCase(Texts.trimWhitespace(text));
+        String trimmed = Texts.normalizeInput(text);
         Matcher matcher = DECIMAL.matcher(Checkpoints.wrapText(trimmed));
         if (!matcher.matches()) {
             return switch (trimmed) {

@@ -2,7 +2,6 @@ package gangway.expression.text;
 
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import gangway.columnar.Interval;
@@ -63,7 +62,7 @@ final class IntervalParser {
     }
 
     private Interval readInterval() {
-        String input = Ascii.toLowerCase(Texts.trimWhitespace(text));
+        String input = Texts.normalizeInput(text);
         requireSyntax(input.length() <= MAX_LENGTH);
         if (input.endsWith("infinity")) {
             throw SqlException.createUnsupported("an infinite interval");

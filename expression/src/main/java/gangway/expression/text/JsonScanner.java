@@ -90,7 +90,9 @@ final class JsonScanner {
 
     private void scanString() {
         requireSyntax(acceptByte('"'));
+        int stepCount = 0;
         for (skipUnescapedText(); !acceptByte('"'); skipUnescapedText()) {
+            stepCount = Checkpoints.passIfDue(stepCount + 1);
             requireSyntax(acceptByte('\\'));
             if (acceptByte('u')) {
                 for (int digitIndex = 0; digitIndex < 4; digitIndex++, position++) {

@@ -36,7 +36,7 @@ public final class JsonText {
         List<Member> members = new ArrayList<>();
         JsonScanner.scanDocument(text, (keyStart, keyEnd, valueStart, valueEnd) -> {
             String key = keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8));
-            members.add(new Member(key, new String(bytes, valueStart, valueEnd - valueStart, UTF_8)));
+            members.add(new Member(key, text.decodeRange(valueStart, valueEnd)));
             Texts.checkElementCount(members.size());
         });
         return members;
@@ -118,13 +118,15 @@ public final class JsonText {
                 value.append(letter == '/' ? letter : ESCAPED_CHARACTERS.charAt(ESCAPE_LETTERS.indexOf(letter)));
             }
         }
-        if (value.codePoints()
+        String text = value.toString();
+        if (Checkpoints.wrapText(text)
+                .codePoints()
                 .anyMatch(codePoint -> codePoint == 0 || Character.getType(codePoint) == Character.SURROGATE)) {
             throw new SqlException(
                     SqlState.INVALID_TEXT_REPRESENTATION,
                     "JSON string %s has a Unicode escape that text cannot hold".formatted(literal));
         }
-        return value.toString();
+        return text;
     }
 
     static boolean hasEscapes(Utf8Slice literal) {

@@ -154,7 +154,7 @@ public final class OutputBuffer {
     /** Decodes the contents as UTF-8. */
     @Override
     public String toString() {
-        return new String(bytes, 0, length, UTF_8);
+        return Utf8Text.decodeValid(bytes, 0, length);
     }
 
     private void writeDigitWords(long value, int minDigitCount) {

@@ -1,6 +1,5 @@
 package gangway.expression.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
@@ -41,7 +40,7 @@ public abstract class TextCodec {
 
     /** Appends the value of the valid UTF-8 text from {@code start} up to {@code end} to {@code target}. */
     public void parseInto(byte[] bytes, int start, int end, VectorBuilder target) {
-        target.appendValue(parseValue(new String(bytes, start, end - start, UTF_8)));
+        target.appendValue(parseValue(Utf8Text.decodeValid(bytes, start, end)));
     }
 
     public abstract String formatValue(Object value);

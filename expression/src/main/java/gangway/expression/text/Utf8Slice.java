@@ -132,6 +132,6 @@ public final class Utf8Slice {
     }
 
     public String decodeRange(int fromOffset, int toOffset) {
-        return new String(bytes, fromOffset, toOffset - fromOffset, UTF_8);
+        return Utf8Text.decodeValid(bytes, fromOffset, toOffset);
     }
 }

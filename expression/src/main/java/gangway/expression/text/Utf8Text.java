@@ -7,7 +7,9 @@ import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.simd.ByteMasks;
+import gangway.expression.Checkpoints;
 import java.util.HexFormat;
+import java.util.StringJoiner;
 
 /** Validation and traversal of UTF-8 byte ranges. */
 public final class Utf8Text {
@@ -16,12 +18,36 @@ public final class Utf8Text {
 
     private static final long HIGH_BITS = ByteWords.LANE_ONES << 7;
 
+    private static final int MAX_UNCHUNKED_BYTES = 1 << 20;
+
     private Utf8Text() {}
 
     /** Returns the string of the bytes from {@code start} up to {@code end}, after {@link #validate}. */
     public static String decode(byte[] bytes, int start, int end) {
         validate(bytes, start, end);
-        return new String(bytes, start, end - start, UTF_8);
+        return decodeValid(bytes, start, end);
+    }
+
+    /** Like {@link #decode} for a range that is known to be well-formed. A long one passes checkpoints. */
+    public static String decodeValid(byte[] bytes, int start, int end) {
+        if (end - start <= MAX_UNCHUNKED_BYTES) {
+            return new String(bytes, start, end - start, UTF_8);
+        }
+        StringJoiner text = new StringJoiner("");
+        Checkpoints.forEachChunk(start, end, (chunkStart, chunkEnd) -> {
+            int offset = findSequenceStart(bytes, chunkStart, end);
+            text.add(new String(bytes, offset, findSequenceStart(bytes, chunkEnd, end) - offset, UTF_8));
+        });
+        return text.toString();
+    }
+
+    /** Returns the offset of the first code point that starts at or after {@code start}, or {@code end}. */
+    private static int findSequenceStart(byte[] bytes, int start, int end) {
+        int offset = start;
+        while (offset < end && isContinuationByte(bytes[offset])) {
+            offset++;
+        }
+        return offset;
     }
 
     /** Throws 22021 if the range is not well-formed UTF-8 or contains a zero byte, which no SQL string may. */

@@ -1,5 +1,6 @@
 package gangway.expression.value;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.LargeValues;
@@ -45,6 +46,11 @@ public final class Texts {
     /** Removes leading and trailing ASCII white space, as PostgreSQL's input functions do. */
     public static String trimWhitespace(String text) {
         return WHITESPACE.trimFrom(Checkpoints.wrapText(text));
+    }
+
+    /** Like {@link #trimWhitespace}, and converts ASCII letters to lower case. */
+    public static String normalizeInput(String text) {
+        return Ascii.toLowerCase(Checkpoints.wrapText(trimWhitespace(text)));
     }
 
     /** Throws 54000 if {@code length} exceeds {@link #MAX_RESULT_LENGTH}, or 53200 if the query lacks the memory. */

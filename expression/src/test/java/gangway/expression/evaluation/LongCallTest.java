@@ -13,6 +13,7 @@ import gangway.expression.Expression;
 import gangway.expression.SessionValues;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.text.ByteaText;
+import gangway.expression.text.Utf8Slice;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,6 +48,11 @@ class LongCallTest {
                 argumentSet("similar_to_escape", createCall("similar_to_escape"), TEXT),
                 argumentSet("to_json", createCall("to_json"), TEXT),
                 argumentSet("format", createCall("format"), TEXT),
+                argumentSet("boxed argument", createCall("quote_ident"), TEXT),
+                argumentSet(
+                        "json escapes",
+                        new Expression.Cast(COLUMN, DataType.of(TypeKind.JSON), true),
+                        '"' + "\\n".repeat(1 << 20) + '"'),
                 argumentSet("quote_literal", createCall("quote_literal"), TEXT),
                 argumentSet("record_out", createCall("record_out"), TEXT),
                 argumentSet("string_to_array", createCall("string_to_array", " "), TEXT),
@@ -114,6 +120,14 @@ class LongCallTest {
                 .isEqualTo(bytes);
         assertThat(Evaluator.evaluateConstant(digest, () -> SessionValues.DEFAULT))
                 .isEqualTo("\\x" + Hashing.sha256().hashBytes(bytes));
+    }
+
+    @Test
+    void decodesSequencesThatCrossChunkBoundaries() {
+        String text = "abé漢𝄞".repeat(100_000);
+        Utf8Slice slice = Utf8Slice.of("é" + text + "é");
+
+        assertThat(slice.decodeRange(2, slice.getEnd() - 2)).isEqualTo(text);
     }
 
     private static Expression createNumericCall(String name, String... constants) {
