@@ -15,8 +15,8 @@ The managers keep only the index of a pin. No catalog lists the replaced files, 
 
 ## Fix
 
-While a snapshot is pinned, the managers prefix each commit that removes files with `RetainFiles`. The placement group then keeps
-the ids of the pinned ones, and outlives its last table for them. Assignments, manifests and copies treat them as current
+The managers prefix each commit that removes files with `RetainFiles`. The placement group then keeps
+their ids, and outlives its last table for them. Assignments, manifests and copies treat them as current
 files, except that a replica that lacks one is still read at the current version. A snapshot simply uses the current
 assignments, so `SnapshotPlacement` is gone. The leader proposes `ReleaseFiles` once the pins have ended.
 
@@ -41,4 +41,4 @@ tests after them cover `TRUNCATE`, `DROP`, a full disk, files that no replica ha
 
 Repairs and drains also copy one old version of each rewritten shard for each open snapshot. Those files are deleted up to a
 second later. If no worker has one of them, a drain lasts until the snapshot ends. The log has new records and rule version 2,
-and the node protocol is version 6. Without a snapshot, commits are unchanged.
+and the node protocol is version 6. `DROP NODE` does not wait for retained files.

@@ -11,6 +11,7 @@ import gangway.control.catalog.Replica;
 import gangway.control.catalog.Shard;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.VersionPins;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
@@ -18,8 +19,10 @@ import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -222,10 +225,54 @@ final class RepairProtocolTest {
     }
 
     @Test
+    void dropsTheLostWorkersOfADroppedTableDespiteASnapshot() {
+        startCluster("a", "b");
+        pinSnapshot();
+        fixture.storageWorkers.clear();
+        fixture.advanceTime(10_000);
+        startWorkers("c");
+        coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+
+        for (String name : List.of("worker-0", "worker-1")) {
+            coordinator.commitChange(new CatalogChange.DropWorker(name));
+            assertThat(getLastError()).isNull();
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void snapshotsStayReadableDuringRandomMovesAndRewrites(long seed) {
+        startCluster("a", "b", "c", "d", "e", "f");
+        Random random = new Random(seed);
+        Map<Long, Catalog> snapshots = new HashMap<>();
+        for (int step = 0; step < 150; step++) {
+            long requestId = SNAPSHOT_REQUEST_ID + random.nextInt(3);
+            switch (random.nextInt(8)) {
+                case 0, 1, 2 -> writeTable(TABLE_ID, random.nextBoolean());
+                case 3 -> coordinator.commitChange(new CatalogChange.TruncateTable(TABLE_ID));
+                case 4 -> {
+                    coordinator.performEffects(coordinator.controller.releaseSnapshot(requestId));
+                    coordinator.performEffects(coordinator.controller.pinSnapshot(requestId));
+                    snapshots.put(requestId, getCatalog());
+                }
+                default ->
+                    coordinator.commitChange(new CatalogChange.AssignShard(
+                            getCatalog().getTable(TABLE_ID).groupId(),
+                            random.nextInt(3),
+                            random.ints(0, 6).distinct().limit(3).boxed().toList()));
+            }
+            fixture.advanceTime(random.nextInt(1_000));
+            snapshots
+                    .values()
+                    .forEach(snapshot -> assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3));
+        }
+    }
+
+    @Test
     void delayedReleaseKeepsTheFilesOfALaterSnapshot() {
         startCluster("a", "b", "c");
         var release = new CatalogChange.ReleaseFiles(
-                List.of(TABLE_ID), fixture.manager.getState().getVersionPins());
+                List.of(TABLE_ID), new VersionPins(getCatalog().version(), Set.of(), Map.of()));
         Catalog snapshot = pinSnapshot();
         writeTable(TABLE_ID, true);
 

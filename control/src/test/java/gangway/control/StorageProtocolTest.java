@@ -17,6 +17,7 @@ import gangway.control.catalog.CatalogChunk;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.Replica;
+import gangway.control.catalog.RetainedWrite;
 import gangway.control.catalog.Shard;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.ShardWrite;
@@ -447,6 +448,57 @@ final class StorageProtocolTest {
         }
         fixture.advanceTime(90_000);
         assertDisksMatchCatalog();
+    }
+
+    @ParameterizedTest(name = "isDropped={0}")
+    @ValueSource(booleans = {false, true})
+    void recoversFromAnAbsentManagerAfterEachWorkerWasLostInTurn(boolean isDropped) {
+        createTables(1);
+        ClusterSnapshot recoveryPoint = fixture.manager.createSnapshot();
+        fixture.manager.setRecoveryPins(new RecoveryPins(recoveryPoint.stateIndex(), 0, 0));
+        writeTable(1, /* isCompaction= */ true);
+        if (isDropped) {
+            coordinator.commitChange(new CatalogChange.DropRelation(1));
+        }
+        for (int index = 0; index < 3; index++) {
+            fixture.storageWorkers.remove("worker-" + index);
+            startWorker(index + 3);
+            fixture.advanceTime(90_000);
+        }
+
+        recoverCluster(recoveryPoint);
+        fixture.advanceTime(90_000);
+
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            assertThat(getCatalog().getReadableReplicas(1, shard)).hasSize(3);
+        }
+        assertStoredFilesExist();
+    }
+
+    @Test
+    void retainsOneOldCopyOfATableForEachManagerThatIsDown() {
+        createTables(1);
+        List<Long> recoveryIndexes = new ArrayList<>();
+        List<Long> expectedWriteIds = new ArrayList<>();
+        for (int managerCount = 1; managerCount <= 2; managerCount++) {
+            fixture.advanceTime(2_000);
+            expectedWriteIds.add(getLastGrantIndex());
+            recoveryIndexes.add(fixture.manager.getState().getStateIndex());
+            fixture.manager.setRecoveryPins(
+                    new RecoveryPins(recoveryIndexes.getFirst(), 0, 0, List.copyOf(recoveryIndexes)));
+            coordinator.commitChange(new CatalogChange.TruncateTable(1));
+            for (int count = 0; count < 5; count++) {
+                fixture.advanceTime(15_000);
+                writeTable(1, /* isCompaction= */ true);
+            }
+        }
+        fixture.advanceTime(2_000);
+
+        assertThat(Iterables.getOnlyElement(getCatalog().groups().values())
+                        .retainedWritesByTable()
+                        .get(1L))
+                .extracting(RetainedWrite::writeId)
+                .containsExactlyInAnyOrderElementsOf(expectedWriteIds);
     }
 
     @Test

@@ -5,6 +5,7 @@ import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.RecoveryPins;
 import gangway.manager.raft.ReplicationProgress;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -80,7 +81,8 @@ final class RecoveryHorizon {
                 absentManagers.values().stream()
                         .mapToLong(AbsentManager::maxWriteId)
                         .max()
-                        .orElse(0));
+                        .orElse(0),
+                List.copyOf(recoveryIndexesByMember.values()));
     }
 
     private long findRecoveryIndex(int member, long acknowledgedIndex) {

@@ -74,6 +74,11 @@ final class GroupsDraft {
         putOrRemoveGroup(group.withTableCount(group.tableCount() - 1));
     }
 
+    void removeGroup(long groupId) {
+        groups.remove(groupId);
+        changedShardsByGroup.remove(groupId);
+    }
+
     void setRetainedWrites(long groupId, long tableId, List<RetainedWrite> writes) {
         putOrRemoveGroup(getGroup(groupId).withRetainedWrites(tableId, writes));
     }
@@ -117,8 +122,7 @@ final class GroupsDraft {
 
     private void putOrRemoveGroup(PlacementGroup group) {
         if (group.tableCount() == 0 && group.retainedWritesByTable().isEmpty()) {
-            groups.remove(group.id());
-            changedShardsByGroup.remove(group.id());
+            removeGroup(group.id());
         } else {
             groups.put(group.id(), group);
         }

@@ -25,11 +25,9 @@ record ReplicaRemoval(CatalogDraft draft, Worker worker, boolean ignoresLostFile
                 .toList();
         if (others.stream().noneMatch(other -> canReplace(other, removed, shard))) {
             if (group.tableCount() == 0) {
-                throw new SqlException(
-                        SqlState.OBJECT_IN_USE,
-                        "cannot drop worker \"%s\" because shard %s of a dropped table that is still pinned has no other live replica"
-                                .formatted(worker.getName(), shard),
-                        "Drain the worker, or end the transactions that began before the table was dropped.");
+                // Retained files alone never prevent the removal of a worker.
+                draft.groups.removeGroup(group.id());
+                return;
             }
             Table table = others.stream()
                     .flatMap(other -> findIncompleteTables(other, removed, shard))

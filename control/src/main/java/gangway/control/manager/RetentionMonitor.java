@@ -12,10 +12,12 @@ final class RetentionMonitor {
     private static final int MAX_RELEASED_TABLE_COUNT = 1024;
 
     private final ManagerContext context;
+    private final LogEndTracker logEnds;
     private long nextCheckAtMillis = Long.MIN_VALUE;
 
     RetentionMonitor(ManagerContext context) {
         this.context = context;
+        logEnds = new LogEndTracker(context);
     }
 
     /** Returns the changes that the leader proposes now. */
@@ -24,7 +26,10 @@ final class RetentionMonitor {
             return List.of();
         }
         nextCheckAtMillis = timeMillis + CHECK_INTERVAL_MILLIS;
-        VersionPins pins = context.state.getVersionPins();
+        VersionPins pins = new VersionPins(
+                context.state.getCatalog().version(),
+                context.state.listSnapshotVersions(),
+                logEnds.updateRanges(timeMillis));
         List<Long> tableIds = context.state.getCatalog().groups().values().stream()
                 .flatMap(group -> group.retainedWritesByTable().entrySet().stream())
                 .filter(table -> !Iterables.all(table.getValue(), pins::isPinned))

@@ -9,7 +9,6 @@ import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.StorageLimits;
-import gangway.control.catalog.VersionPins;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.catalog.WriteValidator;
@@ -218,9 +217,8 @@ public final class ClusterStateMachine {
         return Lists.transform(pins.listPins(), SnapshotPins.Pin::stateIndex);
     }
 
-    public VersionPins getVersionPins() {
-        return new VersionPins(
-                catalog.version(), Set.copyOf(Lists.transform(pins.listPins(), SnapshotPins.Pin::catalogVersion)));
+    public Set<Long> listSnapshotVersions() {
+        return Set.copyOf(Lists.transform(pins.listPins(), SnapshotPins.Pin::catalogVersion));
     }
 
     public ReadResult readState(ReadRequest request) {
@@ -453,13 +451,12 @@ public final class ClusterStateMachine {
         return changes;
     }
 
-    /** Makes a commit that may remove files retain the pinned ones. */
+    /** Makes a commit that may remove files retain them. Only the leader learns whether it reaches every log. */
     private void prependRetention(List<CatalogChange> changes) {
-        var retention = new CatalogChange.RetainFiles(pins.getNewestCatalogVersion());
-        if (context.ruleVersion > 1
-                && !retention.equals(CatalogChange.RetainFiles.NONE)
-                && Iterables.any(changes, ClusterStateMachine::mayRemoveFiles)) {
-            changes.addFirst(retention);
+
+        if (context.ruleVersion > 1 && Iterables.any(changes, ClusterStateMachine::mayRemoveFiles)) {
+
+            changes.addFirst(new CatalogChange.RetainFiles(catalog.version()));
         }
     }
 

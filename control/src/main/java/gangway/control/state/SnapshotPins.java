@@ -2,7 +2,7 @@ package gangway.control.state;
 
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 
 /** The catalog versions that coordinators keep readable under their leases. A pin holds no threads. */
 public final class SnapshotPins {
@@ -12,7 +12,7 @@ public final class SnapshotPins {
     private record PinId(int coordinatorId, long requestId) {}
 
     /** Oldest first. */
-    private final SequencedMap<PinId, Pin> pins = new LinkedHashMap<>();
+    private final Map<PinId, Pin> pins = new LinkedHashMap<>();
 
     SnapshotPins(List<Pin> snapshot) {
         snapshot.forEach(this::addPin);
@@ -33,11 +33,6 @@ public final class SnapshotPins {
     /** Returns {@code Long.MAX_VALUE} if there is no pin. */
     long getOldestCatalogVersion() {
         return pins.isEmpty() ? Long.MAX_VALUE : pins.values().iterator().next().catalogVersion();
-    }
-
-    /** Returns -1 if there is no pin. */
-    long getNewestCatalogVersion() {
-        return pins.isEmpty() ? -1 : pins.lastEntry().getValue().catalogVersion();
     }
 
     /** Returns the pins, oldest first. */
