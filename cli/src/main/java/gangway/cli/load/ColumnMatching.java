@@ -31,7 +31,7 @@ final class ColumnMatching {
     /** An underscore between digits is significant: q1_1 is not q11. */
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<!\\pN)_++|_++(?!\\pN)");
     /** The other characters tell "Margin $" from "Margin %". */
-    private static final Pattern NON_UNIT_CHARACTER = Pattern.compile("[^\\p{Sc}%‰#]");
+    private static final Pattern NON_UNIT_CHARACTER = Pattern.compile("[^\\p{Sc}%‰#<>≤≥]");
 
     private static final List<UnaryOperator<String>> NAME_FORMS = List.of(
             name -> name,

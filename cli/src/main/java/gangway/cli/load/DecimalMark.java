@@ -21,12 +21,16 @@ enum DecimalMark implements Convention {
     private static final CharMatcher CURRENCY_SYMBOL =
             CharMatcher.forPredicate(character -> Character.getType(character) == Character.CURRENCY_SYMBOL);
 
+    /** In 12€50 the symbol is a decimal mark, so it must not be removed. */
+    private static final Pattern SYMBOL_BETWEEN_DIGITS = Pattern.compile("\\d\\h*+\\p{Sc}++\\h*+\\d");
+
     private final Pattern pattern;
 
     DecimalMark(String mark, String groupSeparator) {
         pattern = Pattern.compile("""
                 (?x) (?<prefix>[-+(\\u2212]?) \\h*+ (?=[%1$s]?\\d)
-                (?<integer> \\d{0,1000} | [1-9]\\d{0,2} (?:,\\d\\d){0,9} (?:[%2$s'\\u2019\\h]\\d{3}){1,20} )
+                (?<integer> \\d{0,1000} | [1-9]\\d{0,2} (?:,\\d\\d){0,9}
+                    (?<separator>[%2$s'\\u2019\\h]) \\d{3} (?:\\k<separator>\\d{3}){0,19} )
                 (?: [%1$s] (?<fraction>\\d{0,1000}) )? (?<exponent>[eE][-+]?\\d{1,3})? \\h*+ (?<suffix>[-)]?)""".formatted(mark, groupSeparator));
     }
 
@@ -42,6 +46,10 @@ enum DecimalMark implements Convention {
             return percentage == null
                     ? null
                     : new BigDecimal(percentage).movePointLeft(2).toPlainString();
+        }
+        if (CURRENCY_SYMBOL.matchesAnyOf(text)
+                && SYMBOL_BETWEEN_DIGITS.matcher(text).find()) {
+            return null;
         }
         String amount = CharMatcher.whitespace().trimFrom(CURRENCY_SYMBOL.removeFrom(text));
         return amount.equals("-") && CURRENCY_SYMBOL.matchesAnyOf(text) ? "0" : normalizeNumber(amount);

@@ -43,9 +43,10 @@ final class FileLoader {
         Optional<List<CopyColumn>> existingColumns = findTableColumns();
         Predicate<String> isInTable = name -> existingColumns.isEmpty()
                 || !ColumnMatching.findMatches(name, existingColumns.get()).isEmpty();
-        List<SourceFile> files = context.getFiles().stream()
-                .map(file -> PartitionedFile.addPartitions(file, isInTable, context))
-                .toList();
+        List<SourceFile> files = new ArrayList<>();
+        for (SourceFile file : context.getFiles()) {
+            files.add(PartitionedFile.addPartitions(file, isInTable, context));
+        }
         connection.setAutoCommit(false);
         List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);
         List<FileGroup> groups = new ArrayList<>();

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** A file with one more column for each directory in its path that is named as Hive does it: {@code month=2024-01}. */
 record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext context) implements SourceFile {
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
 
     /** An empty {@code value} is NULL. */
     record Partition(String name, String value) {
@@ -27,7 +28,8 @@ record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext 
     }
 
     /** Adds the partition columns that {@code file} lacks and whose names pass {@code isLoaded}. */
-    static SourceFile addPartitions(SourceFile file, Predicate<String> isLoaded, LoadContext context) {
+    static SourceFile addPartitions(SourceFile file, Predicate<String> isLoaded, LoadContext context)
+            throws LoadException {
         List<Partition> partitions = new ArrayList<>();
         Path path = file.getPath().normalize();
         for (int index = 0; index < path.getNameCount() - 1; index++) {
@@ -36,7 +38,16 @@ record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext 
             if (parts.length == 2
                     && isLoaded.test(name)
                     && ColumnMatching.findMatches(name, file.getColumns()).isEmpty()) {
-                partitions.add(new Partition(name, parts[1].equals(NULL_VALUE) ? "" : decodeEscapes(parts[1])));
+                String value = parts[1].equals(NULL_VALUE) ? "" : decodeEscapes(parts[1]);
+                if ((name + value).contains(REPLACEMENT_CHARACTER)) {
+                    throw new LoadException(
+                            "%s: the directory name %s or its percent escapes are not UTF-8; rename it, and write %% as %%25"
+                                    .formatted(
+                                            path,
+                                            LoadException.quoteText(
+                                                    path.getName(index).toString())));
+                }
+                partitions.add(new Partition(name, value));
             }
         }
         return partitions.isEmpty() ? file : new PartitionedFile(file, partitions, context);

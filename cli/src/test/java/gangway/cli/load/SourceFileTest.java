@@ -21,6 +21,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,9 @@ class SourceFileTest {
             id,name,city,n~,Elm,,open~1,Oak,Rome,5 => => id bigint, name text, city text, n text / \\N|Elm|\\N|open / 1|Oak|Rome|5
             id,name,n~,,NULL~1,Oak,5 => => id bigint, name text, n bigint / \\N|\\N|\\N / 1|Oak|5
             id,name,n~,,kg~1,Oak,5 => --header-line=1 => id bigint, name text, n text / \\N|\\N|kg / 1|Oak|5
+            id,price~1,12€50~2,3€ => => id bigint, price text / 1|12€50 / 2|3€
+            lat,n~48.8566,"1 234,567" => => lat numeric(38,4), n numeric(38,3) / 48.8566|1234.567
+            a;b;c~1'234'567.5;12,34,567.5;1 234 567,5 => => a numeric(38,1), b numeric(38,1), c numeric(38,1) / 1234567.5|1234567.5|1234567.5
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
@@ -302,6 +306,7 @@ class SourceFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Amount ($)        | Amount (€)        | Amount ($),Amount (€)
+            <30 days          | >30 days          | <30 days,>30 days
             Net Amount $      | NetAmount €       | Net Amount $,NetAmount €
             Amount %          | Amount $,Amount % | Amount %,Amount $
             Amount $,Amount % | amount (%)        | Amount $,Amount %
@@ -360,6 +365,13 @@ class SourceFileTest {
 
         assertThat(readFile(directory, null))
                 .isEqualTo("id bigint, year bigint, lane text, port text / 0|2024|A/B+C|\\N / 1|2024|A/B+C|\\N");
+    }
+
+    @Test
+    void refusesPartitionValueThatIsNotUtf8() throws IOException {
+        Files.writeString(Files.createDirectory(directory.resolve("rate=10%AB")).resolve("part.csv"), "id,n\n1,5\n");
+
+        assertThatThrownBy(() -> readFile(directory, null)).hasMessageContainingAll("10%AB", "UTF-8");
     }
 
     /** PyArrow wrote 36 hours in seconds, milliseconds, microseconds and nanoseconds. */
@@ -676,9 +688,11 @@ class SourceFileTest {
         LoadContext context = new LoadContext(
                 option == null ? new FileOptions() : CommandLine.populateCommand(new FileOptions(), option));
         context.addPath(path);
-        return context.getFiles().stream()
-                .map(file -> PartitionedFile.addPartitions(file, _ -> true, context))
-                .toList();
+        List<SourceFile> files = new ArrayList<>();
+        for (SourceFile file : context.getFiles()) {
+            files.add(PartitionedFile.addPartitions(file, _ -> true, context));
+        }
+        return files;
     }
 
     private static String formatRows(SourceFile file, List<CopyColumn> columns) throws IOException {

@@ -72,6 +72,19 @@ class LoadCommandTest {
         assertThat(loadRows(directory)).containsExactly("(1,5,2024-01)", "(2,6,2024-01)");
     }
 
+    /** A shell creates the directory, because this JVM may itself lack a UTF-8 locale. */
+    @Test
+    void readsPartitionValueAsUtf8() throws SQLException {
+        GangwayCommand.runProcess(new ProcessBuilder(
+                                "bash",
+                                "-ec",
+                                "mkdir $'city=M\\xc3\\xbcnchen'; cd city=*; printf 'id,n\\n1,5\\n' > part.csv")
+                        .directory(directory.toFile()))
+                .requireSuccess();
+
+        assertThat(loadRows(directory)).containsExactly("(1,5,München)");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             a;b;c;d~1,234.50;1.234,50;1 234,5;$12 => => (1234.50,1234.50,1234.5,12)
@@ -162,8 +175,10 @@ class LoadCommandTest {
     private static GangwayCommand.Result runLoad(String tableName, Object... arguments) {
         String url = "--url=postgresql://admin@127.0.0.1:%s/gangway"
                 .formatted(cluster.getNode("coordinator-0").sqlPort());
-        return GangwayCommand.runGangway(
+        ProcessBuilder builder = GangwayCommand.prepareGangway(
                 Stream.concat(Stream.of("load", url, "--table=" + tableName), Stream.of(arguments))
                         .toArray());
+        builder.environment().put("LC_ALL", "C");
+        return GangwayCommand.runProcess(builder);
     }
 }
