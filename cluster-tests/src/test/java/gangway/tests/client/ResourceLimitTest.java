@@ -70,6 +70,26 @@ class ResourceLimitTest {
     }
 
     @Test
+    void countsTheRequestIdsOfATransaction() throws SQLException {
+        for (int index = 0; index < 4; index++) {
+            beginWithRequestIds(30_000);
+            client.execute("ROLLBACK");
+        }
+
+        SqlClient.assertSqlState("53200", () -> beginWithRequestIds(200_000));
+        client.execute("ROLLBACK");
+    }
+
+    private void beginWithRequestIds(int idCount) throws SQLException {
+        client.execute("BEGIN");
+        for (int offset = 0; offset < idCount; offset += 5_000) {
+            client.execute(
+                    "SELECT count(set_config('gangway.request_id', lpad((%s + i)::text, 250), false)) FROM generate_series(1, 5000) i"
+                            .formatted(offset));
+        }
+    }
+
+    @Test
     void failsSortThatExceedsDiskQuotaAndReleasesItsFiles() throws SQLException {
         String sql = "SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY s) AS r FROM (" + WIDE_ROWS + ") w) n";
         // The node's quota is that of two queries, so a leak would fail the last statement.

@@ -37,10 +37,14 @@ public final class RequestIds {
     /** Bounds the record of a transaction whose writes have ever new texts. */
     private static final int MAX_TYPED_STATEMENT_COUNT = 100;
 
+    private static final int MAX_UNCOUNTED_ID_COUNT = 100;
+    private static final long MAX_BYTES_PER_ID = 640;
+
     /** A read whose result a statement with the same id would get. {@code isJoined} says that this one did. */
     private record RetainedRead(QueryRequest request, long ticketId, boolean isJoined) {}
 
     private final SessionState session;
+    private final SessionMemory.Allocation idAllocation;
     private final StatementLog log = new StatementLog();
     private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
     private final Set<String> checkedIds = new HashSet<>();
@@ -58,6 +62,7 @@ public final class RequestIds {
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
+        idAllocation = session.getMemory().openAllocation();
         pendingId = startupId;
     }
 
@@ -67,6 +72,7 @@ public final class RequestIds {
     }
 
     void setId(String id) {
+        idAllocation.resize(MAX_BYTES_PER_ID * Math.max(0, transactionIds.size() - MAX_UNCOUNTED_ID_COUNT));
         pendingId = id;
         if (session.getTransaction().getStatus() != TransactionStatus.IDLE || !log.isEmpty()) {
             attachPendingId();
@@ -299,6 +305,7 @@ public final class RequestIds {
     public void startNextTransaction() {
         clearStatements();
         transactionIds.clear();
+        idAllocation.resize(0);
         checkedIds.clear();
         original = null;
         checkedSearchPath = null;
