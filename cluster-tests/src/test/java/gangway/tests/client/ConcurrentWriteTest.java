@@ -22,6 +22,19 @@ class ConcurrentWriteTest extends ClientTestBase {
     private static final int WRITER_COUNT = 6;
 
     @Test
+    void mergeCommitsBetweenTheKeyRangesOfAnotherTransaction() throws SQLException {
+        client.execute(
+                "CREATE TABLE ranged_keys (id integer)",
+                "BEGIN",
+                "MERGE INTO ranged_keys USING generate_series(2001, 3000) n ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n)");
+        otherClient.execute(
+                "INSERT INTO ranged_keys SELECT generate_series(1, 1000); SELECT count(*) FROM ranged_keys; INSERT INTO ranged_keys SELECT generate_series(5001, 6000)");
+        client.execute("COMMIT");
+
+        client.assertRows("SELECT count(*) FROM ranged_keys", "3000");
+    }
+
+    @Test
     void repeatsConflictingAutocommitUpdatesWithoutLosingOne() throws Exception {
         client.execute("CREATE TABLE counter AS SELECT 0 AS n");
 

@@ -9,13 +9,26 @@ import java.util.TreeMap;
 
 /** Shortens a commit record, most of which is otherwise the statistics of each column for each insert. */
 public final class InsertMerger {
+    /** About 1 MiB of statistics. */
+    private static final int MAX_UNMERGED_STATISTICS_COUNT = 512;
+
     private InsertMerger() {}
+
+    /** Merges the statistics of a large commit only, because a concurrent {@code MERGE} then sees one range of keys per table. */
+    public static List<CatalogChange> limitStatistics(List<CatalogChange> changes) {
+        long statisticsCount = changes.stream()
+                .mapToLong(change -> change instanceof CatalogChange.AppendWrite write
+                        ? write.statistics().size()
+                        : 0)
+                .sum();
+        return statisticsCount > MAX_UNMERGED_STATISTICS_COUNT ? mergeStatistics(changes) : List.copyOf(changes);
+    }
 
     /**
      * Returns {@code changes}, in which the last of a table's consecutive inserts has the statistics of them all. It alone
      * then has insertions, since a {@code MERGE} conflicts by those statistics.
      */
-    public static List<CatalogChange> mergeStatistics(List<CatalogChange> changes) {
+    static List<CatalogChange> mergeStatistics(List<CatalogChange> changes) {
         List<CatalogChange> merged = new ArrayList<>(changes);
         Map<Long, Integer> insertIndexesByTableId = new HashMap<>();
         for (int index = 0; index < merged.size(); index++) {

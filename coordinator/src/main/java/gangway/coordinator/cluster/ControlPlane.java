@@ -124,7 +124,7 @@ public final class ControlPlane {
     public CompletableFuture<Catalog> commitTransaction(
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         List<CatalogChange> committedChanges =
-                PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.mergeStatistics(changes));
+                PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.limitStatistics(changes));
         return sendRequest(
                 pendingRequests,
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
