@@ -2,22 +2,28 @@
 
 ## Found by
 
-The work on leases and fencing. The remaining case is from reading, and was not shown on real processes.
+The work on leases and fencing.
 
 ## Symptom
 
-If a grant is released while one of its drivers is in a call without checkpoints ([KC3](KC3-call-without-checkpoint.md)),
-no later grant starts on that worker until the call ends.
+If a grant is released while one of its drivers is between two checkpoints, no later grant starts on that worker until the
+driver reaches the next. After one canceled `power`, another team's query waited for over 15 s.
 
 ## Cause
 
-A release that the worker has not confirmed raises its fence. `WorkerLedger` starts a grant behind the fence only after all
+A release that the worker has not confirmed within 1 s raises its fence. `WorkerLedger` starts a grant behind the fence only after all
 released grants have exited, even if it would fit beside them.
 
 ## Fix
 
-None was attempted. Starting such a grant gives up the invariant that all running grants were in the ledger at one index,
-on which the proofs of P1, P2 and P4 rest.
+The wait remains, but [KC3](KC3-call-without-checkpoint.md) has shortened it. The longest interval between checkpoints of any
+function or cast is now about 0.5 s. In 37 statements that were canceled after 0.3 s, another team was answered within 1.1 s of their start.
+
+An attempt let a grant start once the list at its fence was applied, if it fitted beside the released grants and none of them
+was of its own team. The simulator refused that at seed 4: "P4: worker-0 runs grants 386 and 431 at once, although one was released before
+the other was made". That is how P4 defines "never granted twice", so no change of the worker alone can remove the wait, and the
+attempt was dropped. The managers would have to keep a released grant's threads in their ledger until the worker confirms it, which changes the log's
+format and what P4's 10 s cover.
 
 ## Test
 

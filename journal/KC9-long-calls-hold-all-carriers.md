@@ -1,4 +1,4 @@
-# KC9: Calls without checkpoints can stall another team (open)
+# KC9: Calls without checkpoints could stall another team
 
 ## Found by
 
@@ -6,23 +6,27 @@
 
 ## Symptom
 
-Another team once waited 2.7 s beside computation on all cores. That run was not repeated, and its cause is still unknown.
+Another team once waited 2.7 s beside computation on all cores. That run was not repeated, so the mechanism below is not
+known to be its cause.
 
 ## Cause
 
-One mechanism is confirmed. A worker has one spare carrier, which serves only light teams. If calls without checkpoints
-([KC3](KC3-call-without-checkpoint.md)) of one team hold all cores, and one of a second team takes the spare carrier, no
-third team runs until a call ends.
+A worker had one spare carrier, which serves only light teams. If calls without checkpoints
+([KC3](KC3-call-without-checkpoint.md)) of one team held all cores, and one of a second team took the spare carrier, no
+third team ran until a call ended.
 
 ## Fix
 
-None was attempted. A spare carrier for each team would remove this case, but lifts the bound of `--cores` on running
-drivers.
+At each tick, the scheduler marks the foreground carriers whose slices have lasted 100 ms. While all busy ones are marked, a
+light team without a running driver may use one more, which the tick starts if necessary. A stalled team thus takes at most one carrier
+beyond the usual ones.
 
 ## Test
 
-`CpuSchedulerTest.runsLightTeamBesideTwoTeamsWithoutCheckpoints` is expected to fail.
+`CpuSchedulerTest.runsLightTeamBesideTwoTeamsWithoutCheckpoints` and `givesEachStalledTeamAtMostOneSpareCarrier` failed
+without the fix.
 
 ## Cost
 
-None.
+While steps are stalled, a worker runs up to one driver for each team beyond `--cores`. Their grants still bound them. The added
+carriers stay, and are idle afterwards.

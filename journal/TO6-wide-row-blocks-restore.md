@@ -20,6 +20,9 @@ that memory as before.
 A worker can compute and store a still larger row, but no message between nodes can carry it, so `SELECT *` fails on it
 too. `backup` names such a table and exits with 1, and `restore` restores the others.
 
+A later check of the boundary: `backup` refused a row of 256 MiB, and one of 254.9 MiB was saved and restored through a coordinator with a
+heap of 4 GiB. With 1.5 GiB, a row of 70 MiB was restored, and one of 130 MiB failed the restore with 53200 and the hint to raise the heap.
+
 ## Test
 
 `BackupLimitsTest.restoresWideRowsAndNamesATableWithARowThatNoMessageCanHold`.
