@@ -65,7 +65,8 @@ final class SharedQueryPlanner {
             double earlierWork = planner.getContext().sumFinishedWork();
             query = planner.planExpressions(definition.root(), definition.columns())
                     .forbidReplication();
-            if (isCheap(definition.root(), query, query.work() + query.context().sumFinishedWork() - earlierWork)) {
+            if (isCheap(definition.root(), query, query.work() + query.context().sumFinishedWork() - earlierWork)
+                    && isRepeatable(id, id)) {
                 cheapIds.add(id);
             }
             plansById.put(id, query);
@@ -94,8 +95,17 @@ final class SharedQueryPlanner {
                         < Costs.STAGE_WORK
                                 + TRANSFERS_PER_STORED_ROW * Costs.estimateTransfer(plan.rowCount(), plan.getRowBytes())
                 && QueryNodes.listNodes(query).stream()
-                        .noneMatch(node -> node instanceof QueryNode.Aggregate || node instanceof QueryNode.Window)
-                && Repeatability.isRepeatable(query);
+                        .noneMatch(node -> node instanceof QueryNode.Aggregate || node instanceof QueryNode.Window);
+    }
+
+    /** Like {@link Repeatability#isRepeatable(QueryNode, int)}, for a query whose nested shared queries have become scans. */
+    private boolean isRepeatable(int id, int enclosingId) {
+        QueryNode query = requireNonNull(queriesById.get(id)).root();
+        return Repeatability.isRepeatable(query)
+                && QueryNodes.listNodes(query).stream()
+                        .noneMatch(node -> node instanceof QueryNode.SharedScan scan
+                                && scan.id() > enclosingId
+                                && !isRepeatable(scan.id(), enclosingId));
     }
 
     /** Stores the rows of {@code plan}, which computes the {@code fields} of {@code node}, and returns a reference to them. */

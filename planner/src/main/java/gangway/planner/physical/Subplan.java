@@ -173,11 +173,12 @@ record Subplan(
                         .map(values -> toPositional(values.get(copyIndex)))
                         .toList())
                 .toList();
-        return addNode(
-                new Expand(node, projections),
-                newColumns,
-                rowCount * copyCount,
-                rowCount * copyCount * Costs.EXPRESSION_WORK);
+        return prepareToEvaluate(valuesByColumn.stream().flatMap(List::stream).toList())
+                .addNode(
+                        new Expand(node, projections),
+                        newColumns,
+                        rowCount * copyCount,
+                        rowCount * copyCount * Costs.EXPRESSION_WORK);
     }
 
     /** Brings each partition to one task, and appends the results of {@code calls}. All indexes are output positions. */

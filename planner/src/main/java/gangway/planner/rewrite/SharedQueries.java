@@ -81,8 +81,8 @@ final class SharedQueries {
      */
     Set<Integer> findPartlyReadIds() {
         return conditionsById.keySet().stream()
-                .filter(id ->
-                        !fullyReadIds.contains(id) && Repeatability.isRepeatable(requireNonNull(queriesById.get(id))))
+                .filter(id -> !fullyReadIds.contains(id)
+                        && Repeatability.isRepeatable(requireNonNull(queriesById.get(id)), id))
                 .collect(Collectors.toSet());
     }
 

@@ -20,10 +20,18 @@ public final class Repeatability {
 
     /** Returns whether all evaluations of {@code node} in one statement give the same rows, whatever the order of their input. */
     public static boolean isRepeatable(QueryNode node) {
-        return node instanceof Shared
+        return isRepeatable(node, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Like the other overload, for the copies of the shared query {@code enclosingId}. A shared query with a greater id belongs to
+     * one of those copies, so the others evaluate their own.
+     */
+    public static boolean isRepeatable(QueryNode node, int enclosingId) {
+        return (node instanceof Shared shared && shared.id() < enclosingId)
                 || (isOrderIndependent(node)
                         && QueryNodes.getExpressions(node).stream().noneMatch(FunctionRegistry::isVolatile)
-                        && QueryNodes.getInputs(node).stream().allMatch(Repeatability::isRepeatable));
+                        && QueryNodes.getInputs(node).stream().allMatch(input -> isRepeatable(input, enclosingId)));
     }
 
     /** Returns a form of {@code query} that may occur several times in a tree, with the same rows each time. */

@@ -106,7 +106,7 @@ final class CommonTables {
                         table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
         recursions.remove(body);
         usage.referenceCount++;
-        usage.isWorthSharing = !Repeatability.isRepeatable(result.node())
+        usage.isWorthSharing = !Repeatability.isRepeatable(result.node(), usage.sharedId)
                 || (isExpensive(result.node())
                         && QueryNodes.getFreeIds(result.node()).isEmpty());
         return new AnalyzedQuery(
