@@ -48,6 +48,16 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
     assert dump_schema() == dump
 
 
+def test_schema_dump_omits_the_system_tables(connection, schema):
+    connection.execute("CREATE TABLE lanes (id int)")
+
+    command = [Path(sys.executable).with_name("pg_dump"), "--schema-only"]
+    dump = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    assert f"CREATE TABLE {schema}.lanes" in dump
+    assert "gangway" not in dump
+
+
 @pytest.mark.parametrize(
     "sql, expected",
     [

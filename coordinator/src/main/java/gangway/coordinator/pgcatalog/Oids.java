@@ -15,6 +15,7 @@ public final class Oids {
     static final int INTERNAL_LANGUAGE = 12;
     static final int DEFAULT_COLLATION = 100;
     static final int DEFAULT_TABLESPACE = 1663;
+    static final int SYSTEM_EXTENSION = 13_000;
 
     /** Clients take an object with a lower identifier to be built in. */
     private static final int FIRST_USER_OID = 16_384;
@@ -37,6 +38,8 @@ public final class Oids {
             2601,
             "pg_namespace",
             2615,
+            "pg_extension",
+            3079,
             "pg_collation",
             3456);
 

@@ -101,7 +101,9 @@ public final class PostgresCatalog {
             case "pg_default_acl" -> RelationRows.listDefaultPrivileges(objects);
             case "pg_description" -> RelationRows.listDescriptions(objects);
             case "pg_rewrite" -> RelationRows.listViewRules(objects);
-            case "pg_depend" -> RelationRows.listDependencies(objects);
+            case "pg_depend" ->
+                Stream.concat(RelationRows.listDependencies(objects), ExtensionRows.listMembers(objects));
+            case "pg_extension" -> ExtensionRows.listExtensions();
             case "pg_tables" -> RelationRows.listTables(objects);
             case "pg_views" -> RelationRows.listViews(objects);
             case "pg_type" -> ServerRows.listTypes();

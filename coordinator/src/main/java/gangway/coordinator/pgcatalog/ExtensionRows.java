@@ -1,0 +1,37 @@
+package gangway.coordinator.pgcatalog;
+
+import gangway.control.catalog.User;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.system.SystemTables;
+import java.util.stream.Stream;
+
+/** Lists Gangway's system tables and their schema as members of a built-in extension, which pg_dump does not export. */
+final class ExtensionRows {
+    private ExtensionRows() {}
+
+    static Stream<CatalogRow> listExtensions() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.SYSTEM_EXTENSION)
+                .set("extname", SystemTables.SCHEMA_NAME)
+                .set("extowner", Oids.getRoleOid(User.ADMINISTRATOR_NAME))
+                .set("extnamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
+                .set("extversion", "1.0"));
+    }
+
+    static Stream<CatalogRow> listMembers(CatalogObjects objects) {
+        return Stream.concat(
+                Stream.of(describeMember(objects, "pg_namespace", Oids.getSchemaOid(SystemTables.SCHEMA_NAME))),
+                objects.request().virtualTables().getDefinitions().stream()
+                        .filter(table -> table.name().schema().equals(SystemTables.SCHEMA_NAME))
+                        .map(table -> describeMember(objects, "pg_class", Oids.getVirtualTableOid(table.name()))));
+    }
+
+    private static CatalogRow describeMember(CatalogObjects objects, String catalogName, int oid) {
+        return new CatalogRow()
+                .set("classid", objects.getSystemTableOid(catalogName))
+                .set("objid", oid)
+                .set("refclassid", objects.getSystemTableOid("pg_extension"))
+                .set("refobjid", Oids.SYSTEM_EXTENSION)
+                .set("deptype", "e");
+    }
+}
