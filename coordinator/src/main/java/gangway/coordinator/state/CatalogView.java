@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogView implements RelationResolver {
     public static final String DATABASE_NAME = "gangway";
     public static final String SYSTEM_SCHEMA = "pg_catalog";
-    /** The alias of the session's own temporary schema, and the prefix of the name of every temporary schema. */
-    public static final String TEMPORARY_SCHEMA = "pg_temp";
+    public static final String TEMPORARY_SCHEMA = QualifiedName.TEMPORARY_SCHEMA;
 
     private final Catalog catalog;
     private final AccessControl access;

@@ -38,7 +38,11 @@ public record ViewDefinition(
 
     /** Returns the current name of the relation that {@code querySql} calls {@code originalName}, or null if there is none. */
     public @Nullable QualifiedName findDependency(QualifiedName originalName) {
-        int index = originalNames.indexOf(originalName);
+        // A view that reads a temporary relation is in the same schema.
+        boolean isTemporary = originalName.schema().equals(QualifiedName.TEMPORARY_SCHEMA)
+                && name.schema().startsWith(QualifiedName.TEMPORARY_SCHEMA);
+        int index = originalNames.indexOf(
+                isTemporary ? new QualifiedName(name.schema(), originalName.name()) : originalName);
         return index < 0 ? null : dependencies.get(index);
     }
 
