@@ -45,7 +45,11 @@ final class InformationSchemaRows {
         return listReadableRelations(objects)
                 .filter(entry -> !entry.isTable())
                 .map(entry -> identifyRelation(entry)
-                        .set("view_definition", entry.findViewSql(objects.request()))
+                        .set(
+                                "view_definition",
+                                objects.request().columnNames().contains("view_definition")
+                                        ? entry.findViewSql(objects.request())
+                                        : null)
                         .set("check_option", "NONE")
                         .set("is_updatable", "NO")
                         .set("is_insertable_into", "NO"));

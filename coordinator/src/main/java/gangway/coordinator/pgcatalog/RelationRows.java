@@ -231,7 +231,11 @@ final class RelationRows {
                         .set("schemaname", entry.getSchema())
                         .set("viewname", entry.getName())
                         .set("viewowner", entry.attributes().owner())
-                        .set("definition", entry.findViewSql(objects.request())));
+                        .set(
+                                "definition",
+                                objects.request().columnNames().contains("definition")
+                                        ? entry.findViewSql(objects.request())
+                                        : null));
     }
 
     private static List<String> formatOptions(TableDefinition table) {

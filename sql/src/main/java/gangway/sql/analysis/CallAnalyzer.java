@@ -222,6 +222,7 @@ final class CallAnalyzer {
     private Expression deferSetReturningCall(Expression call) {
         scope.clause().checkAllowed(FunctionKind.SET_RETURNING);
         context.parameters.recordInferredTypes(call);
+        context.references.recordCoercions(call);
         DeferredCalls calls = scope.calls();
         boolean isRepeated = !calls.isSelectListComplete && calls.setReturningCalls.containsKey(call);
         return calls.setReturningCalls.computeIfAbsent(

@@ -52,12 +52,22 @@ final class GroupKeyResolver {
 
     List<Set<Expression>> resolveSets(QueryBody.Select select) {
         boolean hasOneSet = hasOneSet(select);
-        List<Set<Expression>> sets = new GroupingSets(item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item))
+        List<Set<Expression>> sets = new GroupingSets(
+                        item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item), this::recordRepetition)
                 .expandClause(select.groupBy(), select.isGroupByDistinct());
         if (!hasOneSet) {
             separateConstants(ImmutableSet.copyOf(Iterables.concat(sets)));
         }
         return sets;
+    }
+
+    /** A stored text needs the same edits in a key as in the select list item that it repeats. */
+    private void recordRepetition(SqlExpression key) {
+        if (context.references.isRecording()) {
+            // The child scope keeps the key's set-returning calls out of the query.
+            Expression _ = new ExpressionAnalyzer(context, scope.createChild(Namespace.EMPTY, Clause.GROUP_BY))
+                    .analyzeExpression(key);
+        }
     }
 
     /** Keeps the result columns that equal a constant of {@code keys}, but do not name it, from becoming NULL with it. */

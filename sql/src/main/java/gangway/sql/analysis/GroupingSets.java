@@ -10,6 +10,7 @@ import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Expands a {@code GROUP BY} clause into the list of its grouping sets. */
@@ -17,9 +18,11 @@ final class GroupingSets {
     private static final int MAX_SET_COUNT = 4096;
 
     private final Function<SqlExpression, Expression> keyResolver;
+    private final Consumer<SqlExpression> repetitionRecorder;
 
-    GroupingSets(Function<SqlExpression, Expression> keyResolver) {
+    GroupingSets(Function<SqlExpression, Expression> keyResolver, Consumer<SqlExpression> repetitionRecorder) {
         this.keyResolver = keyResolver;
+        this.repetitionRecorder = repetitionRecorder;
     }
 
     List<Set<Expression>> expandClause(List<GroupingElement> elements, boolean isDistinct) {
@@ -58,6 +61,7 @@ final class GroupingSets {
     }
 
     private Set<Expression> resolveKeys(GroupingElement.Keys keys) {
+        keys.repetitions().forEach(repetitionRecorder);
         return keys.expressions().stream().map(keyResolver).collect(ImmutableSet.toImmutableSet());
     }
 

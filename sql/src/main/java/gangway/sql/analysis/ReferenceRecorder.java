@@ -41,6 +41,10 @@ final class ReferenceRecorder {
         isRecording = true;
     }
 
+    boolean isRecording() {
+        return isRecording;
+    }
+
     void recordExpression(Scope scope, SqlExpression syntax, Expression value) {
         if (isRecording) {
             switch (syntax) {

@@ -16,6 +16,7 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SqlEditor;
 import gangway.sql.syntax.SqlExpression;
@@ -86,26 +87,26 @@ public final class StoredTexts {
                         .toList();
     }
 
-    /** Returns a query that means now what the view's query meant when it was created. */
+    /** Returns a query that means now what the view's query meant when it was created, and has the view's column names. */
     public static String formatCurrentQuery(
             ViewDefinition view,
             Function<QualifiedName, @Nullable Relation> relations,
             UnaryOperator<String> identifierQuoter,
             List<String> searchPath) {
         ViewFormatter formatter = new ViewFormatter(view, identifierQuoter, searchPath);
-        if (view.dependencies().stream()
-                .map(relations)
-                .allMatch(relation -> relation == null || formatter.isUnchanged(relation))) {
-            return view.querySql();
-        }
         StoredTexts texts = new StoredTexts(relations);
+        List<Field> fields;
         try {
-            texts.analyzeView(view);
+            fields = texts.analyzeView(view).fields();
         } catch (SqlException _) {
             // The owner of an invalid view needs its text to repair it.
             return view.querySql();
         }
-        return formatter.formatQuery(texts.context.references);
+        boolean isUnchanged = view.dependencies().stream()
+                .map(relations)
+                .allMatch(relation -> relation == null || formatter.isUnchanged(relation));
+        return formatter.applyColumnNames(
+                isUnchanged ? view.querySql() : formatter.formatQuery(texts.context.references), fields);
     }
 
     private AnalyzedQuery analyzeView(ViewDefinition view) {
@@ -115,10 +116,22 @@ public final class StoredTexts {
     private AnalyzedQuery analyzeQuery(String sql, Scope scope) {
         AnalyzedQuery result =
                 new QueryAnalyzer(context).analyzeTypedQuery((Query) SqlParser.parseStatement(sql), scope);
-        for (QueryNode node : QueryNodes.listNodes(result.node())) {
-            QueryNodes.getExpressions(node).forEach(context.references::recordCoercions);
+        recordCoercions(result.node());
+        // The result has only one of several equivalent subqueries.
+        for (Subquery subquery : context.subqueries.values()) {
+            switch (subquery) {
+                case Subquery.SingleRow row -> recordCoercions(row.query());
+                case Subquery.AnyRow any -> recordCoercions(new QueryNode.Filter(any.query(), any.test()));
+                case Subquery.SharedValue _ -> {}
+            }
         }
         return result;
+    }
+
+    private void recordCoercions(QueryNode query) {
+        for (QueryNode node : QueryNodes.listNodes(query)) {
+            QueryNodes.getExpressions(node).forEach(context.references::recordCoercions);
+        }
     }
 
     private String replaceSessionLiterals(String sql, SessionValues session) {

@@ -2,11 +2,13 @@ package gangway.sql.analysis;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.FromItem;
 import gangway.sql.syntax.SqlEditor;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +43,16 @@ final class ViewFormatter {
                 && view.getOriginalColumnNames(relation).equals(ViewDefinition.getColumnNames(relation));
     }
 
+    /** Wraps {@code sql}, whose result columns are {@code fields}, in a query with the view's column names if those differ. */
+    String applyColumnNames(String sql, List<Field> fields) {
+        List<String> names = view.columns().stream().map(ColumnDefinition::name).toList();
+        if (names.equals(fields.stream().limit(names.size()).map(Field::name).toList())) {
+            return sql;
+        }
+        String columnList = names.stream().map(quoter).collect(Collectors.joining(", "));
+        return "SELECT %s FROM (%s) query (%s)".formatted(columnList, sql, columnList);
+    }
+
     String formatQuery(ReferenceRecorder references) {
         SqlEditor editor = new SqlEditor(view.querySql());
         for (ReferenceRecorder.TableRead read : references.getTableReads(view)) {
@@ -67,7 +79,7 @@ final class ViewFormatter {
             }
             if (read.reference().alias() == null
                     && (selectList != null || editor.countTokens(originalName.name()) > 1)) {
-                item += " " + quoter.apply(originalName.name()) + columnAliases;
+                item += " " + assignAlias(originalName, references, editor) + columnAliases;
             } else if (read.reference().alias() != null
                     && read.reference().alias().columnNames().isEmpty()) {
                 editor.appendToAlias(read.reference().name(), columnAliases);
@@ -75,6 +87,39 @@ final class ViewFormatter {
             editor.replaceTable(read.reference().name(), item);
         }
         return editor.buildText();
+    }
+
+    /**
+     * Returns the quoted alias for a table, and puts it in place of the qualifiers {@code schema.table}, which cannot
+     * name an alias. They stay if another item might capture them.
+     */
+    private String assignAlias(QualifiedName originalName, ReferenceRecorder references, SqlEditor editor) {
+        String name = originalName.name();
+        Map<Integer, QualifiedName> tablesByPosition = new HashMap<>();
+        references.getTableReads(view).stream()
+                .filter(read -> read.reference().name().getName().equals(name))
+                .forEach(read -> tablesByPosition.put(
+                        read.reference().name().position(),
+                        view.getOriginalName(read.relation().name())));
+        Set<QualifiedName> tables = Set.copyOf(tablesByPosition.values());
+        long useCount = editor.countTokens(name) - tablesByPosition.size();
+        int qualifiedUseCount = tables.stream()
+                .mapToInt(table -> editor.countQualifiers(List.of(table.schema(), name)))
+                .sum();
+        List<String> qualifier = List.of(originalName.schema(), name);
+        String alias = name;
+        if (tables.size() > 1 || useCount != editor.countQualifiers(List.of(name))) {
+            if (useCount != qualifiedUseCount || qualifiedUseCount == 0) {
+                return quoter.apply(name);
+            }
+            for (int suffix = view.originalNames().indexOf(originalName);
+                    editor.countTokens(alias) > 0;
+                    suffix += view.originalNames().size()) {
+                alias = "table_" + suffix;
+            }
+        }
+        editor.replaceQualifiers(qualifier, quoter.apply(alias));
+        return quoter.apply(alias);
     }
 
     /** Lists the columns for which an asterisk stood, so that it gains none that were added later. */

@@ -72,6 +72,7 @@ final class WindowAnalyzer {
             throw SqlException.createUnsupported(
                     name + " with EXCLUDE TIES in a ROWS frame that lacks the current row");
         }
+        resolved.arguments().forEach(context.references::recordCoercions);
         AggregateFilter filter = AggregateFilter.analyzeFilter(context, expressions, call);
         WindowComputation computation = new WindowComputation(
                 resolved.function(),

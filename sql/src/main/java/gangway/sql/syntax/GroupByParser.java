@@ -47,12 +47,18 @@ final class GroupByParser {
 
     private Keys parseGroupingKeys() {
         if (tokens.accept("(", ")")) {
-            return new Keys(List.of());
+            return new Keys(List.of(), List.of());
         }
         int startIndex = tokens.getIndex();
         SqlExpression parsed = expressions.parseExpression();
-        SqlExpression expression = selectedExpressions.getOrDefault(formatTokensFrom(startIndex), parsed);
-        return new Keys(expression instanceof RowValue row ? row.fields() : List.of(expression));
+        SqlExpression selected = selectedExpressions.get(formatTokensFrom(startIndex));
+        return selected == null
+                ? new Keys(splitRow(parsed), List.of())
+                : new Keys(splitRow(selected), splitRow(parsed));
+    }
+
+    private static List<SqlExpression> splitRow(SqlExpression expression) {
+        return expression instanceof RowValue row ? row.fields() : List.of(expression);
     }
 
     /** Returns a string that identifies the consumed tokens from {@code startIndex}, whatever their spacing and case. */

@@ -1,6 +1,7 @@
 package gangway.sql.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -61,6 +62,9 @@ final class AnalyzerTest {
                             Map.of(2, "d"));
                 case "public.old_literal" ->
                     createView(name, "SELECT TIMESTAMPTZ '2024-02-01' FROM t", DataType.TIMESTAMPTZ, Map.of());
+                case "public.unbound_key" -> createView(name, """
+                        SELECT (SELECT d > TIMESTAMPTZ '2024-02-01 00:00:00+09') FROM t
+                        GROUP BY (SELECT d > TIMESTAMPTZ '2024-02-01')""", DataType.BOOLEAN, Map.of(2, "d"));
                 case "public.lost_column" ->
                     createView(
                             name,
@@ -98,6 +102,12 @@ final class AnalyzerTest {
         SessionValues tokyo = new SessionValues("Asia/Tokyo", 0, 0, "admin", "admin", List.of("public"), 0);
 
         assertThat(statement.bindLiterals(() -> tokyo)).isEqualTo(statement.bindLiterals(() -> SessionValues.DEFAULT));
+    }
+
+    @Test
+    @ExpectedToFail(value = "XO7: only one copy of the key was bound", withExceptions = AssertionError.class)
+    void viewFromAnEarlierReleaseMatchesItsRepeatedKey() {
+        assertThatCode(() -> analyzeSql("TABLE unbound_key")).doesNotThrowAnyException();
     }
 
     @Test
