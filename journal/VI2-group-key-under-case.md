@@ -1,4 +1,4 @@
-# VI2: A group key with a subquery was not recognized under CASE or in parentheses (partly open)
+# VI2: A group key with a subquery was not recognized under CASE or in parentheses
 
 ## Found by
 
@@ -17,14 +17,16 @@ Under `CASE`, a subquery's select list is inlined into the outer expression. Red
 
 `SubqueryEquivalence` maps an inlined select list back to its subquery, and `SubqueryAnalyzer` skips the parentheses.
 
-Still open: under `CASE`, a key whose subquery contains another one with a computed select list. That list is inlined inside
-the key's own tree. No fix was built, because not inlining it would remove its protection from errors.
+That first fix missed a key whose subquery contains another one with a computed select list, which `CASE` inlines inside the
+key's own tree. Not inlining it would remove its protection from errors. In a `SELECT` with `GROUP BY`, such a nested list is
+now always inlined, except in `FROM` and `WHERE`, so the key and its repetition have the same tree.
 
 ## Test
 
-`subquery_nested_grouping_keys.slt`, which also runs on PostgreSQL. Its four queries fail without the fix.
-`SqlDifferenceTest.recognizesAKeyWithANestedSubqueryUnderCase` is expected to fail.
+`subquery_nested_grouping_keys.slt`, which also runs on PostgreSQL, and
+`SqlDifferenceTest.recognizesAKeyWithANestedSubqueryUnderCase`, which failed without the second fix. Of 744 generated queries
+with such keys, none that matched PostgreSQL 18 before differs now.
 
 ## Cost
 
-None.
+The enclosing subquery computes the inlined list for each of its rows. Not measured.

@@ -15,12 +15,16 @@ The result of a subquery is a column, which those arguments must not use. The te
 
 ## Fix
 
-A fraction may use an uncorrelated scalar subquery, which is constant in every group. No fix was attempted for the rest: a
+A fraction may use an uncorrelated subquery, which is constant in every group. The first fix missed `EXISTS` and `IN`, which,
+like a correlated subquery, gave 42803 for a column "null". A correlated one is now refused with 0A000.
+
+No fix was attempted for the rest: a
 frame offset is a constant of the plan, and matching PostgreSQL's `to_number` here would drop the cents of an amount.
 
 ## Test
 
 `SqlDifferenceTest.acceptsASubqueryAsAFraction` failed without the fix, and `subquery_grouping_keys.slt` checks the values.
+`acceptsExistsAndInAsPartsOfAFraction` and `refusesACorrelatedSubqueryAsAFraction` cover the other subqueries.
 Two tests of `SqlDifferenceTest` are expected to fail.
 
 ## Cost

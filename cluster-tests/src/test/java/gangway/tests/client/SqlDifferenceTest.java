@@ -1,5 +1,6 @@
 package gangway.tests.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.sql.SQLException;
@@ -81,7 +82,6 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "VI2: CASE changes a key's nested subquery", withExceptions = AssertionError.class)
     void recognizesAKeyWithANestedSubqueryUnderCase() {
         String key = "(SELECT max(quantity) + (SELECT count(*) + 1 FROM lines) FROM lines l WHERE l.id = o.id)";
         assertSucceeds("SELECT CASE WHEN grouping(%s) = 0 THEN 1 END FROM orders o GROUP BY %s".formatted(key, key));
@@ -111,6 +111,22 @@ class SqlDifferenceTest extends ClientTestBase {
                 SELECT CASE WHEN id > 1 THEN (
                     SELECT count(*) FROM lines JOIN (SELECT count(*) AS n FROM lines WHERE 6 / id > 1) c ON id > 3 / n) END
                 FROM orders""");
+    }
+
+    @Test
+    void acceptsExistsAndInAsPartsOfAFraction() throws SQLException {
+        client.assertRows("""
+                SELECT percentile_disc(EXISTS (TABLE lines)::int) WITHIN GROUP (ORDER BY n),
+                    percentile_disc((2 IN (VALUES (1), (2)))::int * 0.5) WITHIN GROUP (ORDER BY n)
+                FROM generate_series(1, 3) n""", "3|2");
+    }
+
+    @Test
+    void refusesACorrelatedSubqueryAsAFraction() {
+        String sql = "SELECT percentile_cont((SELECT max(id) / 10.0 FROM orders o WHERE o.id = l.id))"
+                + " WITHIN GROUP (ORDER BY quantity) FROM lines l GROUP BY id";
+
+        assertThat(client.startStatement(sql).join()).isEqualTo("0A000");
     }
 
     @Test

@@ -61,7 +61,7 @@ final class AggregationBuilder {
                 new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
         for (Definition<AggregateComputation> call : calls) {
             if (call.value().function().isOrderedSet()) {
-                call.value().arguments().stream().skip(1).forEach(this::checkDirectArgument);
+                call.value().arguments().stream().skip(1).forEach(argument -> checkDirectArgument(argument, groupedColumns));
             }
         }
         Expression setIndex = Literals.createInteger(0);
@@ -74,14 +74,21 @@ final class AggregationBuilder {
         builder.setGroupedColumns(groupedColumns);
     }
 
-    /** A percentile's fraction must be constant within a group, as keys and uncorrelated scalar subqueries are. */
-    private void checkDirectArgument(Expression argument) {
-        BitSet varyingIds = new BitSet();
-        QueryNodes.getOutputIds(builder.getNode()).stream()
-                .filter(id -> !(context.subqueries.get(id) instanceof Subquery.SingleRow row
-                        && row.getFreeIds().isEmpty()))
-                .forEach(varyingIds::set);
-        var _ = new GroupedColumns(keyColumns, varyingIds, scope.namespace()).rewriteExpression(argument);
+    /** A percentile's fraction must be constant within a group, as keys and uncorrelated subqueries are. */
+    private void checkDirectArgument(Expression argument, GroupedColumns groupedColumns) {
+        if (keyColumns.containsKey(argument)) {
+            return;
+        }
+        if (!(argument instanceof ColumnReference column)) {
+            Expressions.getChildren(argument).forEach(child -> checkDirectArgument(child, groupedColumns));
+            return;
+        }
+        Subquery subquery = context.subqueries.get(column.index());
+        if (subquery == null) {
+            var _ = groupedColumns.rewriteExpression(column);
+        } else if (subquery instanceof Subquery.SharedValue || !subquery.getFreeIds().isEmpty()) {
+            throw SqlException.createUnsupported("a percentile fraction with a correlated subquery or a volatile operand");
+        }
     }
 
     /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */

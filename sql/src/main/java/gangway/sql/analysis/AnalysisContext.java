@@ -59,6 +59,9 @@ final class AnalysisContext {
     /** The number of {@code CASE} expressions that enclose the expression being analyzed. */
     int caseDepth;
 
+    /** The number of enclosing subqueries that may be part of a group key or of its repetition. */
+    int keySubqueryDepth;
+
     private int expressionCount;
     private int reservedNodeCount;
     private int queryCount;

@@ -33,6 +33,8 @@ final class DeferredCalls {
     /** Within the select list, each volatile call is evaluated. A later clause that repeats one refers to its result. */
     boolean isSelectListComplete;
 
+    boolean hasGroupBy;
+
     DeferredCalls(Map<String, WindowSpecification> namedWindows) {
         this.namedWindows = namedWindows;
     }

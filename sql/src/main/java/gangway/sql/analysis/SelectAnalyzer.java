@@ -55,6 +55,7 @@ final class SelectAnalyzer {
     }
 
     private AnalyzedQuery analyzeClauses(List<SortItem> orderBy) {
+        scope.calls().hasGroupBy = !select.groupBy().isEmpty();
         SelectList analyzedList = analyzeSelectList();
         scope.calls().isSelectListComplete = true;
         builder.addFilter(createAnalyzer(Clause.WHERE).analyzeCondition("WHERE", select.where()));

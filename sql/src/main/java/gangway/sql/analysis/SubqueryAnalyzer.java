@@ -105,7 +105,13 @@ final class SubqueryAnalyzer {
             // Redundant parentheses would add a Sort, with which the subquery matches no group key.
             return context.analyzeNested(() -> analyzeQuery(inner));
         }
-        return new QueryAnalyzer(context).analyzeTypedQuery(query, scope);
+        int outerDepth = context.keySubqueryDepth;
+        if (scope.calls().hasGroupBy && scope.clause() != Clause.WHERE) {
+            context.keySubqueryDepth++;
+        }
+        AnalyzedQuery result = new QueryAnalyzer(context).analyzeTypedQuery(query, scope);
+        context.keySubqueryDepth = outerDepth;
+        return result;
     }
 
     private AnalyzedQuery analyzeQuery(Query query, int columnCount) {
@@ -126,7 +132,9 @@ final class SubqueryAnalyzer {
     }
 
     private List<Expression> registerSingleRow(QueryNode query, List<Expression> values) {
-        if (context.caseDepth > 0 && query instanceof Extend extend && !QueryNodes.isVolatile(extend)) {
+        // A group key matches its repetition under CASE only if the subqueries nested in both have the same form.
+        boolean isInlined = context.caseDepth > 0 || context.keySubqueryDepth > 0;
+        if (isInlined && query instanceof Extend extend && !QueryNodes.isVolatile(extend)) {
             // The select list moves into the CASE branch, so that it cannot fail for a row that selects another branch.
             Map<ColumnReference, Expression> definitions =
                     extend.definitions().stream().collect(Collectors.toMap(Definition::column, Definition::value));
