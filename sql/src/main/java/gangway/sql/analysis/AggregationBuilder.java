@@ -61,7 +61,9 @@ final class AggregationBuilder {
                 new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
         for (Definition<AggregateComputation> call : calls) {
             if (call.value().function().isOrderedSet()) {
-                call.value().arguments().stream().skip(1).forEach(argument -> checkDirectArgument(argument, groupedColumns));
+                call.value().arguments().stream()
+                        .skip(1)
+                        .forEach(argument -> checkDirectArgument(argument, groupedColumns));
             }
         }
         Expression setIndex = Literals.createInteger(0);
@@ -86,8 +88,15 @@ final class AggregationBuilder {
         Subquery subquery = context.subqueries.get(column.index());
         if (subquery == null) {
             var _ = groupedColumns.rewriteExpression(column);
-        } else if (subquery instanceof Subquery.SharedValue || !subquery.getFreeIds().isEmpty()) {
-            throw SqlException.createUnsupported("a percentile fraction with a correlated subquery or a volatile operand");
+        } else if (subquery instanceof Subquery.SharedValue
+                || !subquery.getFreeIds().isEmpty()) {
+            // An ungrouped outer column is error 42803, as in PostgreSQL.
+            BitSet usedIds = context.findUsedIds(column.index());
+            Field.getValues(scope.namespace().fields()).stream()
+                    .filter(value -> value instanceof ColumnReference input && usedIds.get(input.index()))
+                    .forEach(groupedColumns::rewriteExpression);
+            throw SqlException.createUnsupported(
+                    "a percentile fraction with a correlated subquery or a volatile operand");
         }
     }
 
@@ -122,8 +131,13 @@ final class AggregationBuilder {
                 emptySets.add(rows.getLast());
             }
         }
-        Function<QueryNode, Aggregate> aggregate =
-                input -> new Aggregate(new Expand(input, expandedColumns, rows), keys, calls);
+        Function<QueryNode, Aggregate> aggregate = input -> new Aggregate(
+                new Expand(input, expandedColumns, rows),
+                keys,
+                calls.stream()
+                        .map(call ->
+                                new Definition<>(call.column(), rewriteDirectArguments(call.value(), expandedColumns)))
+                        .toList());
         if (emptySets.isEmpty()) {
             builder.addOperator(aggregate::apply);
             return setColumn;
@@ -140,6 +154,22 @@ final class AggregationBuilder {
                 aggregate.apply(input),
                 groups -> new Join(Join.Kind.FULL, groups, new Rows(emptyKeys, emptySets), isSameGroup)));
         return new Coalesce(List.of(setColumn, emptyKeys.getLast()), DataType.INTEGER);
+    }
+
+    /** A percentile's fraction reads the keys from {@code expandedColumns}, which are NULL outside their grouping sets. */
+    private AggregateComputation rewriteDirectArguments(
+            AggregateComputation call, List<ColumnReference> expandedColumns) {
+        if (!call.function().isOrderedSet()) {
+            return call;
+        }
+        Map<Expression, ColumnReference> expandedKeys = new LinkedHashMap<>();
+        keyColumns.keySet().forEach(key -> expandedKeys.put(key, expandedColumns.get(expandedKeys.size())));
+        GroupedColumns groupedColumns = new GroupedColumns(
+                expandedKeys, QueryNodes.getColumnIds(List.copyOf(expandedKeys.keySet())), scope.namespace());
+        List<Expression> arguments = new ArrayList<>(call.arguments());
+        arguments.subList(1, arguments.size()).replaceAll(groupedColumns::rewriteOuterReferences);
+        return new AggregateComputation(
+                call.function(), List.copyOf(arguments), call.isDistinct(), call.filter(), call.orderBy(), call.type());
     }
 
     private void addGroupingMasks(Expression setIndex) {
