@@ -5,9 +5,9 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
-import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.formats.CopyColumn;
 import java.text.Normalizer;
@@ -191,11 +191,12 @@ final class ColumnMatching {
         if (left.equals(DataType.UNKNOWN) || right.equals(DataType.UNKNOWN)) {
             return left.equals(DataType.UNKNOWN) ? right : left;
         }
-        if (!TypeCoercion.canCoerce(left, right, CoercionContext.IMPLICIT)
-                && !TypeCoercion.canCoerce(right, left, CoercionContext.IMPLICIT)) {
+        DataType common;
+        try {
+            common = TypeCoercion.getCommonType("load", List.of(left, right));
+        } catch (SqlException _) { // There is no common type.
             return DataType.TEXT;
         }
-        DataType common = TypeCoercion.getCommonType("load", List.of(left, right));
         if (isFloat(left) != isFloat(right)) { // A double holds every integer of 32 bits, but no wider type.
             TypeKind exactKind = (isFloat(left) ? right : left).kind();
             return exactKind == TypeKind.BIGINT || exactKind == TypeKind.NUMERIC ? DataType.NUMERIC : DataType.DOUBLE;

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile implements SourceFile {
     /** What psql and sqlcmd print after a result. */
     private static final Pattern ROW_COUNT_FOOTER = Pattern.compile("\\(\\d+ row(s|\\(s\\))?( affected)?\\)");
+
+    /** What SQL*Plus prints after a result and an empty line. */
+    private static final Pattern SQLPLUS_FOOTER = Pattern.compile("(\\d{1,18}) rows? selected\\.");
 
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -137,15 +141,22 @@ final class CsvFile implements SourceFile {
         List<String> header = foldNames(layout.firstRow().fields());
         RepeatedTitles titles = new RepeatedTitles(path, layout.titles());
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
+            long previousLineNumber = 0;
+            long resultRowCount = 0;
             while (records.readRecord()) {
+                boolean followsGap = records.getLineNumber() > previousLineNumber + 1;
+                previousLineNumber = records.getLineNumber();
                 if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
                     continue;
                 }
-                if (repeatsHeader(records, header)) {
+                if (followsGap && isSqlPlusFooter(records, resultRowCount)) {
+                    resultRowCount = 0;
+                } else if (repeatsHeader(records, header)) {
                     titles.observeHeader();
                 } else if (!titles.trySkipRow(records)) {
                     requireFieldCount(records);
                     visitor.visitRow(records);
+                    resultRowCount++;
                 }
             }
         }
@@ -156,6 +167,12 @@ final class CsvFile implements SourceFile {
         return records.getBytes()[records.getStart(0)] == '('
                 && !records.hasValueFrom(1)
                 && ROW_COUNT_FOOTER.matcher(records.getField(0)).matches();
+    }
+
+    /** A log may have the same text as data, so the footer must state {@code rowCount}, the number of rows above it. */
+    private static boolean isSqlPlusFooter(CsvRecords records, long rowCount) {
+        Matcher footer = SQLPLUS_FOOTER.matcher(records.getField(0).strip());
+        return footer.matches() && !records.hasValueFrom(1) && Long.parseLong(footer.group(1)) == rowCount;
     }
 
     /** Returns whether the record is the header of another file that was appended to this one. */

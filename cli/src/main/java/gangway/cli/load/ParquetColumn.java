@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,8 +46,11 @@ final class ParquetColumn {
     private final DataType leafType;
     /** Null unless the values are durations. */
     private final @Nullable TimeUnit durationUnit;
+    /** The text of {@code --null}. Unlike in CSV, an empty string is not NULL. */
+    private final byte[] nullText;
 
-    ParquetColumn(ColumnSchema schema, @Nullable TimeUnit durationUnit) throws LoadException {
+    ParquetColumn(ColumnSchema schema, @Nullable TimeUnit durationUnit, String nullText) throws LoadException {
+        this.nullText = nullText.getBytes(StandardCharsets.UTF_8);
         this.schema = schema;
         this.durationUnit = schema.type() == PhysicalType.INT64 ? durationUnit : null;
         name = schema.fieldPath().topLevelName();
@@ -258,6 +262,12 @@ final class ParquetColumn {
                     date < DateTimes.MIN_DATE
                             ? DateTimes.checkTimestamp(date * DateTimes.MICROS_PER_DAY + timeMicros)
                             : DateTimes.createTimestamp(date, timeMicros));
+            return;
+        }
+        if (nullText.length > 0
+                && leafType.kind() == TypeKind.TEXT
+                && Arrays.equals(bytes, start, end, nullText, 0, nullText.length)) {
+            builder.appendNull();
             return;
         }
         switch (leafType.kind()) {

@@ -65,7 +65,10 @@ final class ParquetFile implements SourceFile {
                 }
                 // fastparquet labels durations, and nothing else, as times of day.
                 boolean isDuration = isFromFastparquet && schema.logicalType() instanceof LogicalType.TimeType;
-                columns.add(new ParquetColumn(schema, isDuration ? TimeUnit.MICROSECONDS : durationUnits.get(name)));
+                columns.add(new ParquetColumn(
+                        schema,
+                        isDuration ? TimeUnit.MICROSECONDS : durationUnits.get(name),
+                        context.options.nullText));
             }
             for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
                 if (rowGroup.columns().size() != columns.size()) {

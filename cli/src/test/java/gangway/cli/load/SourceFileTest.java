@@ -102,6 +102,10 @@ class SourceFileTest {
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
             id,name~1,a~~(1 rows affected) => => id bigint, name text / 1|a
+            id,n~1,a~~1 row selected.~id,n~2,b~~1 row selected. => => id bigint, n text / 1|a / 2|b
+            note~a~1 row selected.~~7 rows selected. => => note text / a / 1 row selected. / 7 rows selected.
+            id~1~2~~2 rows selected. => => id bigint / 1 / 2
+            id,name~1,a~~1 row selected. => => id bigint, name text / 1|a
             id,name,note~1,a,x~2,b => --pad-rows => id bigint, name text, note text / 1|a|x / 2|b|\\N
             Margin $,Margin %~2,3 => => Margin $ bigint, Margin % bigint / 2|3
             a,b~01/02/03,x => --date-order=YMD => a date, b text / 2001-02-03|x
@@ -379,6 +383,25 @@ class SourceFileTest {
     void readsArrowDurationsAsIntervals() throws IOException {
         assertThat(readFile(Path.of("src/test/resources/load/durations.parquet"), null))
                 .isEqualTo("s interval, ms interval, us interval, ns interval / 36:00:00|36:00:00|36:00:00|36:00:00");
+    }
+
+    @Test
+    void mergesTimeAndIntervalIntoText() throws IOException, SQLException {
+        Files.move(writeParquet("SELECT TIME '01:02' AS v", "snappy"), directory.resolve("a.parquet"));
+        writeParquet("SELECT INTERVAL 30 HOURS AS v", "snappy");
+
+        assertThat(ColumnMatching.mergeColumns(openFiles(directory, null))
+                        .getFirst()
+                        .type())
+                .hasToString("text");
+    }
+
+    @Test
+    void appliesNullOptionToParquetTextOnly() throws IOException, SQLException {
+        Path path = writeParquet("SELECT '-1' AS a, '-10' AS b, '' AS c, ['-1', 'x'] AS d, -1 AS e", "snappy");
+
+        assertThat(readFile(path, "--null=-1")).endsWith(" / \\N|-10||{NULL,x}|-1");
+        assertThat(readFile(path, null)).endsWith(" / -1|-10||{-1,x}|-1");
     }
 
     @Test
