@@ -75,6 +75,10 @@ public final class FunctionRegistry {
         if (name.equals("nullif") && arguments.size() == 2) {
             return SpecialForms.createNullIf(arguments.get(0), arguments.get(1));
         }
+        if (name.equals("greatest") || name.equals("least")) {
+            // Throws 42804 for mismatched arguments, where overload resolution would throw 42883.
+            DataType _ = TypeCoercion.getCommonTypeOf(Ascii.toUpperCase(name), arguments);
+        }
         if (name.equals("unnest")
                 && arguments.size() == 1
                 && arguments.getFirst().type().kind() == TypeKind.ARRAY) {

@@ -44,13 +44,15 @@ public final class NumberWriter {
             default -> BigDecimal.valueOf(number.longValue());
         };
         RoundingMode mode = number instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
+        boolean isNegativeFloat = number instanceof Double real && Double.compare(real, 0) < 0; // Includes -0.
         if (template.hasKeyword("EEEE")) {
             BigDecimal rounded = exact.round(new MathContext(template.fractionDigitCount + 1, mode));
             int exponent = rounded.signum() == 0 ? 0 : rounded.precision() - rounded.scale() - 1;
             return String.format(
                     Locale.ROOT,
-                    "% ." + template.fractionDigitCount + "fe%+03d",
-                    rounded.scaleByPowerOfTen(-exponent),
+                    "%s%." + template.fractionDigitCount + "fe%+03d",
+                    isNegativeFloat || rounded.signum() < 0 ? "-" : " ",
+                    rounded.abs().scaleByPowerOfTen(-exponent),
                     exponent);
         }
         exact = exact.movePointRight(template.shiftCount);
@@ -60,8 +62,7 @@ public final class NumberWriter {
                     (kind == TypeKind.REAL ? 6L : 15L) - exact.setScale(0, mode).precision(), 0, scale);
         }
         BigDecimal rounded = exact.setScale(scale, mode);
-        return new NumberWriter(template, rounded, (number instanceof Double ? exact : rounded).signum() < 0)
-                .writeTokens();
+        return new NumberWriter(template, rounded, isNegativeFloat || rounded.signum() < 0).writeTokens();
     }
 
     static String formatRoman(int number) {

@@ -26,7 +26,7 @@ final class IntervalParser {
     private static final Pattern TOKEN = Pattern.compile("""
             (?x) [\\s,@]*+ (?:
               (?<sign>[+-]?) \\s* (?: (?<hour>\\d+) : (?<minute>\\d+ (?:\\.\\d*)?) (?: : (?<second>\\d+ (?:\\.\\d*)?) )?
-                                    | (?<year>\\d+) - (?<month>\\d+) )
+                                    | (?<year>\\d+) - (?<month>\\d++) (?!-) )
             | (?<number>NUMBER) (?: \\s* (?!ago) (?<unit>[a-z]+) )?
             )""".replace("NUMBER", NUMBER));
     private static final Pattern ISO = Pattern.compile(
