@@ -26,7 +26,7 @@ A search for other dropped copies found four more, where a literal gets its type
 ## Fix
 
 While a text is bound or exported, the key is also analyzed as it was written. Coercions are recorded from every subquery, and
-from the arguments of a call before equal calls are merged. The last row is open.
+from the arguments of a call before equal calls are merged. A select list keeps the identity of each untyped literal.
 
 Views that are already stored stay as they are, and no repair was built. As in [KQ3](KQ3-unbound-literals-of-old-views.md), the
 creator's time zone was not recorded. The value would have to be taken from the bound copy, and with two such keys, say for

@@ -48,7 +48,9 @@ class ViewTextTest extends ClientTestBase {
                 FROM orders WINDOW w AS (ORDER BY id)""",
                 """
                 SELECT generate_series(ordered_at, '2024-02-01', '1 day'), count(*) FROM orders
-                GROUP BY generate_series(ordered_at, '2024-02-01', '1 day')"""
+                GROUP BY generate_series(ordered_at, '2024-02-01', '1 day')""",
+                "SELECT '2024-02-01' a, '2024-02-01' b UNION ALL SELECT ordered_at, ordered_at FROM orders",
+                "SELECT '2024-02-01' a, '2024-02-01' b UNION ALL SELECT ordered_at, id::text FROM orders"
             })
     void bindsTheTimeLiteralsOfEachRepetition(String query) throws SQLException {
         client.execute("CREATE TABLE expected AS " + query, "CREATE VIEW report AS " + query);

@@ -220,7 +220,11 @@ final class SelectAnalyzer {
                 Stream.concat(Field.getValues(typed).stream(), orderBy.stream().map(OrderKey::expression))
                         .filter(value -> !computedColumns.containsKey(value))
                         .toList());
-        UnaryOperator<Expression> columns = value -> computedColumns.computeIfAbsent(value, newColumns);
+        UnaryOperator<Expression> columns = value -> {
+            Expression column = computedColumns.computeIfAbsent(value, newColumns);
+            // ReferenceRecorder tells equal untyped literals apart by identity.
+            return column.equals(value) ? value : column;
+        };
         List<OrderKey> ordering = OrderKey.mapExpressions(orderBy, columns);
         AnalyzedQuery result = new AnalyzedQuery(builder.getNode(), Field.mapValues(typed, columns), ordering);
         return select.isDistinct() ? result.groupByFields(context.allocator, List.of()) : result;
