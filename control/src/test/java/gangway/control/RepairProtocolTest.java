@@ -19,6 +19,7 @@ import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs and drains beside full disks, lost files, open writes and snapshots. */
@@ -61,6 +63,61 @@ final class RepairProtocolTest {
 
         assertThat(getMembership(1)).isEqualTo(Worker.Membership.DRAINED);
         assertReplicaCount(getCatalog(), TABLE_ID, 3);
+    }
+
+    @ParameterizedTest(name = "workerCount={0}, isReplicated={1}")
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void drainWaitsForWorkersThatReturnWithEmptyDisks(int workerCount, boolean isReplicated) {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(workerCount, isReplicated);
+        for (int index = 1; index < workerCount; index++) {
+            fixture.storageWorkers.put("worker-" + index, new StorageWorker(fixture, "worker-" + index, "a"));
+            getWorker(index).dropsReports = true;
+        }
+        drainWorker(0, 10_000);
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINING);
+        fixture.storageWorkers.values().forEach(worker -> worker.dropsReports = false);
+        fixture.advanceTime(10_000);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+        assertThat(getWorker(1).files).isEqualTo(expectedFiles);
+    }
+
+    @ParameterizedTest(name = "isReplicated={0}")
+    @ValueSource(booleans = {true, false})
+    void drainRepairsTheCorruptFilesOfTheLastWorker(boolean isReplicated) {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(2, isReplicated);
+        getWorker(1).corruptFiles.addAll(expectedFiles);
+        drainWorker(0, 20_000);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+        assertThat(getWorker(1).corruptFiles).isEmpty();
+        assertThat(getWorker(1).files).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void dropOfALostTableDoesNotEndADrainOntoADeadWorker() {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(2, false);
+        destroyOtherTable();
+        drainWorker(0, 20_000);
+        fixture.storageWorkers.remove("worker-1");
+        fixture.advanceTime(10_000);
+        coordinator.commitChange(new CatalogChange.DropRelation(OTHER_TABLE_ID));
+        fixture.advanceTime(30_000);
+
+        assertThat(getWorker(0).files).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void drainsOntoTheLastWorkerDuringConstantCompaction() {
+        startCluster("a", "b");
+        drainWorker(0, 0);
+        for (int step = 0; step < 150; step++) {
+            writeTable(TABLE_ID, true);
+            fixture.advanceTime(100);
+        }
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+        assertReplicaCount(getCatalog(), TABLE_ID, 1);
     }
 
     @Test
@@ -323,6 +380,18 @@ final class RepairProtocolTest {
         createTable(TABLE_ID);
     }
 
+    /** Returns the files of the only table, which every worker has. */
+    private Set<FileId> startFullyReplicatedCluster(int workerCount, boolean isReplicated) {
+        startCluster(Collections.nCopies(workerCount, "a").toArray(String[]::new));
+        if (isReplicated) {
+            coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+            createTable(OTHER_TABLE_ID, new Distribution.Replicated());
+        }
+        fixture.advanceTime(5_000);
+        assertThat(getWorker(0).files).hasSize(isReplicated ? 1 : SHARD_COUNT);
+        return Set.copyOf(getWorker(0).files);
+    }
+
     private void startWorkers(String... hosts) {
         for (String host : hosts) {
             String name = "worker-" + getCatalog().workers().size();
@@ -354,8 +423,12 @@ final class RepairProtocolTest {
     }
 
     private void createTable(long tableId) {
-        var definition = new TableDefinition(
-                tableId, new QualifiedName("public", "t" + tableId), List.of(), new Distribution.Unkeyed(SHARD_COUNT));
+        createTable(tableId, new Distribution.Unkeyed(SHARD_COUNT));
+    }
+
+    private void createTable(long tableId, Distribution distribution) {
+        var definition =
+                new TableDefinition(tableId, new QualifiedName("public", "t" + tableId), List.of(), distribution);
         coordinator.commitChange(getCatalog().planTableCreation(definition, "a"));
         writeTable(tableId, false);
     }

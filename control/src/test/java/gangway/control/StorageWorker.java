@@ -2,6 +2,8 @@ package gangway.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
@@ -15,12 +17,15 @@ import gangway.control.worker.WorkerEffect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** A worker of a {@link ControlFixture} that reconciles a set of file names, one tick after each manifest arrives. */
 final class StorageWorker implements FileStore {
+    private static final int VERIFIED_FILES_PER_CALL = 4;
+
     final Set<FileId> files = new HashSet<>();
     /** The table of each grant that has started here. */
     final Map<Long, Long> readTableIdsByGrant = new HashMap<>();
@@ -29,6 +34,9 @@ final class StorageWorker implements FileStore {
     final Set<FileId> destroyedFiles = new HashSet<>();
     /** The manifests received and the reports sent so far. */
     final List<Runnable> deliveries = new ArrayList<>();
+
+    /** The files whose damage only a verification finds. */
+    final Set<FileId> corruptFiles = new HashSet<>();
 
     int maxListedFileCount;
     boolean dropsReports;
@@ -85,6 +93,15 @@ final class StorageWorker implements FileStore {
     @Override
     public boolean hasFile(FileId file) {
         return files.contains(file);
+    }
+
+    @Override
+    public List<FileId> findDamagedFiles(Iterator<FileId> unverifiedFiles) {
+        List<FileId> damagedFiles = Lists.newArrayList(Iterators.limit(unverifiedFiles, VERIFIED_FILES_PER_CALL));
+        damagedFiles.retainAll(corruptFiles);
+        damagedFiles.forEach(files::remove);
+        damagedFiles.forEach(corruptFiles::remove);
+        return damagedFiles;
     }
 
     @Override

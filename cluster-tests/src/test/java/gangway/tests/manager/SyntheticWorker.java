@@ -4,6 +4,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CopyProgress;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManifestRequest.VerificationState;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.worker.StorageReconciler;
@@ -71,6 +72,8 @@ final class SyntheticWorker {
                 Set.of(),
                 false,
                 List.of(),
-                false);
+                false,
+                false,
+                VerificationState.NOT_REQUESTED);
     }
 }

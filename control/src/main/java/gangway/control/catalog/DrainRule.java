@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +22,23 @@ record DrainRule(Collection<PlacementGroup> groups, List<Worker> workers) {
 
     /** Returns whether the worker has no distributed shard, and live active workers have the copies that a commit needs. */
     boolean canCompleteDrain(int workerIndex) {
-        PlacementGroup replicated = findReplicatedGroup(workerIndex);
-        return !hasDistributedShards(workerIndex)
-                && (replicated == null || isRedundant(replicated.shards().getFirst()));
+        return canCompleteDrain(workerIndex, new BitSet());
     }
 
-    private boolean isRedundant(ShardPlacement shard) {
+    /** Does not count the copies of {@code uncheckedWorkers}. */
+    boolean canCompleteDrain(int workerIndex, BitSet uncheckedWorkers) {
+        PlacementGroup replicated = findReplicatedGroup(workerIndex);
+        return !hasDistributedShards(workerIndex)
+                && (replicated == null || isRedundant(replicated.shards().getFirst(), uncheckedWorkers));
+    }
+
+    private boolean isRedundant(ShardPlacement shard, BitSet uncheckedWorkers) {
         return DurabilityRule.isRedundant(
                 shard.assignments().stream()
                         .filter(Assignment::isComplete)
                         .map(assignment -> workers.get(assignment.workerIndex()))
-                        .filter(worker -> worker.isActive() && worker.isAlive())
+                        .filter(worker ->
+                                worker.isActive() && worker.isAlive() && !uncheckedWorkers.get(worker.index()))
                         .toList(),
                 workers.stream().filter(Worker::isActive).toList());
     }

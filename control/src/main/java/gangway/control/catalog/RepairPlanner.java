@@ -30,8 +30,9 @@ public final class RepairPlanner {
      * @param lostWorkers have been dead for longer than a restart takes
      * @param silentWorkers have timed out, which is enough to replace them in a shard that accepts no writes without them
      * @param stalledWorkers are alive, but have failed to copy files for longer than a restart takes, as with a full disk
+     * @param uncheckedWorkers may lack files that the catalog lists as stored, so no replica is removed in favor of theirs
      */
-    public record Failures(BitSet lostWorkers, BitSet silentWorkers, BitSet stalledWorkers) {}
+    public record Failures(BitSet lostWorkers, BitSet silentWorkers, BitSet stalledWorkers, BitSet uncheckedWorkers) {}
 
     /** One shard of a {@link PlacementGroup}. */
     public record ShardId(long groupId, int shard) {
@@ -103,7 +104,7 @@ public final class RepairPlanner {
             boolean isDue = drainRule.findReplicatedGroup(worker.index()) != null
                     ? !frozenShards.contains(ShardId.REPLICATED)
                     : worker.membership() == Worker.Membership.DRAINING;
-            if (isDue && drainRule.canCompleteDrain(worker.index())) {
+            if (isDue && drainRule.canCompleteDrain(worker.index(), failures.uncheckedWorkers())) {
                 changes.add(new CatalogChange.CompleteDrain(worker.index(), /* includesReplicatedTables= */ true));
             }
         }
@@ -126,7 +127,7 @@ public final class RepairPlanner {
             if (assigned.equals(current)
                     && !frozenShards.contains(new ShardId(group.id(), shardIndex))
                     && canMoveReplica(shard)) {
-                moveOneReplica(assigned, /* onlyDrains= */ !isSettled(shard));
+                moveOneReplica(shard, assigned);
             }
             if (!assigned.equals(current)) {
                 changes.add(new CatalogChange.AssignShard(group.id(), shardIndex, List.copyOf(assigned)));
@@ -177,7 +178,7 @@ public final class RepairPlanner {
             List<Integer> peers = new ArrayList<>(assigned);
             peers.remove(Integer.valueOf(replica.workerIndex()));
             Integer destination = shard.assignments().stream()
-                    .filter(other -> other.isRetiring() && other.isComplete())
+                    .filter(other -> other.isRetiring() && hasCheckedReplica(shard, other.workerIndex()))
                     .map(Assignment::workerIndex)
                     .filter(destinations::contains)
                     .findFirst()
@@ -193,7 +194,8 @@ public final class RepairPlanner {
         }
     }
 
-    private void moveOneReplica(List<Integer> assigned, boolean onlyDrains) {
+    private void moveOneReplica(ShardPlacement shard, List<Integer> assigned) {
+        boolean onlyDrains = !isSettled(shard);
         List<Integer> sources = new ArrayList<>(assigned);
         sources.sort(Comparator.<Integer, Boolean>comparing(
                         index -> catalog.getWorker(index).isActive())
@@ -208,7 +210,8 @@ public final class RepairPlanner {
             if (isDraining
                     && catalog.workers().stream()
                             .filter(Worker::isActive)
-                            .allMatch(worker -> remaining.contains(worker.index()))) {
+                            .allMatch(worker ->
+                                    remaining.contains(worker.index()) && hasCheckedReplica(shard, worker.index()))) {
                 removeWorker(assigned, source);
                 return;
             }
@@ -224,6 +227,14 @@ public final class RepairPlanner {
                 return;
             }
         }
+    }
+
+    /** Returns whether the worker's replica is complete on its disk, and not only in the catalog. */
+    private boolean hasCheckedReplica(ShardPlacement shard, int workerIndex) {
+        Assignment replica = shard.findAssignment(workerIndex);
+        return replica != null
+                && replica.isComplete()
+                && !failures.uncheckedWorkers().get(workerIndex);
     }
 
     /**

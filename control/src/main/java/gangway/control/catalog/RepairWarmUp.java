@@ -44,7 +44,10 @@ public final class RepairWarmUp {
 
         BitSet lostWorkers = new BitSet();
         lostWorkers.set(0);
-        RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet()), Set.of())
+        RepairPlanner.planRepairs(
+                        catalog,
+                        new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet(), new BitSet()),
+                        Set.of())
                 .forEach(this::applyChange);
         writes.subList(WRITE_COUNT / 2, WRITE_COUNT).forEach(this::applyChange);
         List<FileId> files = LongStream.rangeClosed(1, WRITE_COUNT)

@@ -12,6 +12,7 @@ final class ManagerContext {
 
     final Consumer<String> warnings;
     final PlacementIndex placementIndex = new PlacementIndex();
+    final FileChecks fileChecks = new FileChecks();
     final SilenceClock silenceClock = new SilenceClock();
     final ProposalQueue proposals = new ProposalQueue();
     final List<OutboundMessage> messages = new ArrayList<>();

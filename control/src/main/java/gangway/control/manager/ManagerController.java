@@ -12,6 +12,7 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.RecoveryPins;
 import gangway.control.state.ClusterSnapshot;
@@ -114,7 +115,7 @@ public final class ManagerController {
             }
             case ManagerMessage.Read read -> {
                 if (context.state.getStateIndex() >= read.minStateIndex()) {
-                    Supplier<ReadResult> result = context.state.prepareRead(read.request());
+                    Supplier<ReadResult> result = prepareRead(read.request());
                     context.messages.add(new OutboundMessage.Deferred(
                             sender,
                             /* isForWorker= */ false,
@@ -235,6 +236,17 @@ public final class ManagerController {
         absenceChange = managersByMember.equals(context.state.getAbsentManagers())
                 ? null
                 : new LogRecord.SetAbsentManagers(managersByMember);
+    }
+
+    private Supplier<ReadResult> prepareRead(ReadRequest request) {
+        if (!(request instanceof ReadRequest.ListUncheckedWorkers)) {
+            return context.state.prepareRead(request);
+        }
+        Catalog catalog = context.state.getCatalog();
+        List<String> names = context.fileChecks.findUncheckedWorkers(catalog).stream()
+                .mapToObj(catalog::getWorkerName)
+                .toList();
+        return () -> new ReadResult.UncheckedWorkers(names);
     }
 
     /** Returns whether {@code logRecord} is a resent batch whose commands have all been applied. */

@@ -72,7 +72,8 @@ final class ManifestBuilder {
                 new CopyPlanner(catalog, workerIndex, seed).planCopies(placement),
                 writes,
                 pins,
-                releasedFiles);
+                releasedFiles,
+                FileChecks.requiresVerification(catalog, workerIndex));
     }
 
     /** Returns the ids of the tables that did not fit. A write that only adds files needs no work of any worker. */

@@ -54,6 +54,9 @@ final class WorkerMonitor {
         if (worker != null && isRegistered) {
             trackNewWorkers(timeMillis);
             heardAtMillis.set(worker.index(), timeMillis);
+            if (heartbeat.manifestRequest() != null) {
+                context.fileChecks.onRequest(worker, heartbeat.manifestRequest());
+            }
         }
         LogHistory history = context.state.getHistory();
         if (!context.isLeader() || history.getLoss() != null) {
@@ -199,7 +202,10 @@ final class WorkerMonitor {
         // help.
         boolean isOutage = silentWorkers.cardinality() - lostWorkers.cardinality() > catalog.getLiveWorkers().length;
         return new RepairPlanner.Failures(
-                lostWorkers, isOutage ? lostWorkers : silentWorkers, (BitSet) stalledWorkers.clone());
+                lostWorkers,
+                isOutage ? lostWorkers : silentWorkers,
+                (BitSet) stalledWorkers.clone(),
+                context.fileChecks.findUncheckedWorkers(catalog));
     }
 
     private void trackNewWorkers(long timeMillis) {

@@ -26,10 +26,22 @@ public record ManifestRequest(
         boolean hasMissingFiles,
         List<FileId> strayFiles,
         boolean hasComparedFiles,
-        boolean hasFailedCopies) {
+        boolean hasFailedCopies,
+        VerificationState verificationState) {
+
+    /** The progress of the work that {@link StorageManifest#requiresVerification} requests. */
+    public enum VerificationState {
+        NOT_REQUESTED,
+        RUNNING,
+        COMPLETE
+    }
 
     /** Returns whether the worker needs a manifest even if nothing has changed. */
     public boolean hasPendingWork() {
-        return !tableIds.isEmpty() || comparedThroughTableId != null || needsPins || hasMissingFiles;
+        return !tableIds.isEmpty()
+                || comparedThroughTableId != null
+                || needsPins
+                || hasMissingFiles
+                || verificationState == VerificationState.RUNNING;
     }
 }

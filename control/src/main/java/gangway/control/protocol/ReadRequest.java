@@ -53,4 +53,7 @@ public sealed interface ReadRequest {
 
     /** Returns {@link ReadResult.Coordinators}. */
     record ListCoordinators() implements ReadRequest {}
+
+    /** Returns {@link ReadResult.UncheckedWorkers}, which also depends on the heartbeats that the manager has received. */
+    record ListUncheckedWorkers() implements ReadRequest {}
 }

@@ -71,4 +71,7 @@ public sealed interface ReadResult {
     }
 
     record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease, boolean isDraining) {}
+
+    /** The names of the live workers that have yet to compare or verify their files. */
+    record UncheckedWorkers(List<String> names) implements ReadResult {}
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasAllChanges whether it names every table that has lost files since the request's catalog version
  * @param pins present if requested, or if writes were aborted
  * @param releasedFiles those of the request's stray files that the cluster does not need
+ * @param requiresVerification whether a drain waits until the worker has verified the checksums of all of its files
  */
 public record StorageManifest(
         int workerIndex,
@@ -26,7 +27,8 @@ public record StorageManifest(
         List<CopyTask> copies,
         WriteStatus writes,
         @Nullable FilePins pins,
-        List<FileId> releasedFiles) {
+        List<FileId> releasedFiles,
+        boolean requiresVerification) {
 
     /** The number of files after which a report takes no more, which bounds its time under the managers' lock. */
     public static final int MAX_REPORTED_FILE_COUNT = 512;

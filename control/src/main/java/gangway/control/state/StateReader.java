@@ -62,6 +62,8 @@ record StateReader(
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();
+            case ReadRequest.ListUncheckedWorkers() ->
+                throw new IllegalArgumentException("the replicated state cannot answer " + request);
         };
     }
 

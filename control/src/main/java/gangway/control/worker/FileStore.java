@@ -1,7 +1,9 @@
 package gangway.control.worker;
 
+import com.google.common.collect.Streams;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -12,6 +14,11 @@ public interface FileStore {
 
     /** Returns whether {@code file} is durable, and not known to be damaged. */
     boolean hasFile(FileId file);
+
+    /** Verifies the next of {@code files}, as many as a short time allows, and returns those that are damaged or absent. */
+    default List<FileId> findDamagedFiles(Iterator<FileId> files) {
+        return Streams.stream(files).filter(file -> !hasFile(file)).toList();
+    }
 
     /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. */
     boolean copyFile(FileId file, String sourceAddress);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.ManifestRequest;
+import gangway.control.protocol.ManifestRequest.VerificationState;
 import gangway.control.protocol.StorageManifest;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,10 @@ final class ManifestSchedule {
     private boolean hasMissingFiles;
     private boolean hasReportedFiles;
     private boolean hasFailedCopies;
+    /** Whether a pending table may have a loss that the catalog lacks. The others are pending for the deletion of files. */
+    private boolean hasUncheckedTables;
+
+    private VerificationState verificationState = VerificationState.NOT_REQUESTED;
 
     /** Returns null while a manifest is being applied. */
     @Nullable
@@ -47,17 +52,23 @@ final class ManifestSchedule {
                 hasUnreferencedFiles,
                 hasMissingFiles,
                 strayFiles,
-                /* hasComparedFiles= */ !isComparisonUrgent && pendingTableIds.isEmpty(),
-                hasFailedCopies);
+                /* hasComparedFiles= */ !isComparisonUrgent && !hasUncheckedTables,
+                hasFailedCopies,
+                verificationState);
     }
 
     /** Returns whether the next request should not wait for the regular heartbeat. */
     boolean isUrgent() {
-        return runningManifest == null && (isComparisonUrgent || hasReportedFiles || !pendingTableIds.isEmpty());
+        return runningManifest == null
+                && (isComparisonUrgent
+                        || hasReportedFiles
+                        || !pendingTableIds.isEmpty()
+                        || verificationState == VerificationState.RUNNING);
     }
 
     void requestTable(long tableId) {
         pendingTableIds.addFirst(tableId);
+        hasUncheckedTables = true;
     }
 
     /** Returns whether to apply {@code manifest}. An older one could omit a file that has since been reported as stored. */
@@ -86,6 +97,9 @@ final class ManifestSchedule {
         hasUnreferencedFiles = result.hasUnreferencedFiles();
         strayFiles = result.strayFiles();
         hasFailedCopies = result.hasFailedCopies();
+        hasUncheckedTables =
+                result.hasUnrecordedLosses() || !manifest.omittedTableIds().isEmpty();
+        verificationState = result.verificationState();
         boolean hasLostFiles = !result.report().lostFiles().isEmpty()
                 && result.report().copies().isEmpty();
         StorageManifest.TableRange range = manifest.comparedRange();

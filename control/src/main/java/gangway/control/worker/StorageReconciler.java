@@ -4,15 +4,18 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
+import gangway.control.protocol.ManifestRequest.VerificationState;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.StorageManifest.CopyTask;
 import gangway.control.protocol.StorageManifest.MissingFile;
 import gangway.control.protocol.StorageManifest.ShardFiles;
 import gangway.control.protocol.StorageManifest.TableFiles;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a worker's files in line with a {@link StorageManifest}: it finds lost files, copies missing ones and deletes
@@ -25,16 +28,25 @@ public final class StorageReconciler {
      * @param pendingTableIds the tables that a later manifest must list
      * @param strayFiles the files that stay until a later manifest releases them
      * @param hasFailedCopies whether the latest copies that were tried left a file missing that has a source
+     * @param hasUnrecordedLosses whether it has found a lost file that no manifest has yet shown as missing
      */
     public record Result(
             CatalogChange.ReportFiles report,
             Set<Long> pendingTableIds,
             boolean hasUnreferencedFiles,
             List<FileId> strayFiles,
-            boolean hasFailedCopies) {}
+            boolean hasFailedCopies,
+            boolean hasUnrecordedLosses,
+            VerificationState verificationState) {}
 
     private final FileStore store;
     private final FileCollector collector;
+    /** A table stays here, and pending, until a manifest shows that the report of its lost files has arrived. */
+    private final Set<Long> unrecordedLossTableIds = new TreeSet<>();
+
+    /** Null unless the latest manifest requires a verification. */
+    private @Nullable Iterator<FileId> unverifiedFiles;
+
     private boolean hasFailedCopies;
 
     public StorageReconciler(FileStore store, GrantReads grantReads) {
@@ -44,9 +56,11 @@ public final class StorageReconciler {
 
     public Result reconcileFiles(StorageManifest manifest) {
         Set<Long> pendingTableIds = new TreeSet<>(collector.collectFiles(manifest));
+        VerificationState verificationState = verifyNextFiles(manifest);
         List<FileId> lostFiles = findLostFiles(manifest);
-        // A table stays pending until a manifest shows that the report has arrived.
-        lostFiles.forEach(file -> pendingTableIds.add(file.tableId()));
+        manifest.tables().forEach(table -> unrecordedLossTableIds.remove(table.tableId()));
+        lostFiles.forEach(file -> unrecordedLossTableIds.add(file.tableId()));
+        pendingTableIds.addAll(unrecordedLossTableIds);
         var report = new CatalogChange.ReportFiles(
                 manifest.workerIndex(),
                 manifest.catalogVersion(),
@@ -54,7 +68,8 @@ public final class StorageReconciler {
                 Lists.newArrayList(Iterables.limit(lostFiles, StorageManifest.MAX_REPORTED_FILE_COUNT)),
                 new ArrayList<>());
         // Losses are reported before any slow copy, because plans read this replica until the managers know of them.
-        if (lostFiles.isEmpty()
+        // A report of copies could also end a move while the replica has further losses.
+        if (unrecordedLossTableIds.isEmpty()
                 && (manifest.comparedRange() == null || manifest.comparedRange().isLast())) {
             store.runCopies(manifest.copies().stream()
                     .flatMap(task -> task.files().stream())
@@ -71,7 +86,21 @@ public final class StorageReconciler {
                 pendingTableIds,
                 collector.hasUnreferencedFiles(),
                 collector.selectStrayFiles(manifest),
-                hasFailedCopies);
+                hasFailedCopies,
+                !unrecordedLossTableIds.isEmpty(),
+                verificationState);
+    }
+
+    private VerificationState verifyNextFiles(StorageManifest manifest) {
+        if (!manifest.requiresVerification()) {
+            unverifiedFiles = null;
+            return VerificationState.NOT_REQUESTED;
+        }
+        if (unverifiedFiles == null) {
+            unverifiedFiles = store.listFiles(StorageManifest.TableRange.ALL).iterator();
+        }
+        store.findDamagedFiles(unverifiedFiles).forEach(file -> unrecordedLossTableIds.add(file.tableId()));
+        return unverifiedFiles.hasNext() ? VerificationState.RUNNING : VerificationState.COMPLETE;
     }
 
     private List<FileId> findLostFiles(StorageManifest manifest) {

@@ -310,7 +310,7 @@ final class CatalogTest {
 
     private List<CatalogChange> planRepairs(BitSet lostWorkers) {
         return RepairPlanner.planRepairs(
-                catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet()), Set.of());
+                catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers, new BitSet(), new BitSet()), Set.of());
     }
 
     private List<ShardPlacement> getPlacement(long tableId) {

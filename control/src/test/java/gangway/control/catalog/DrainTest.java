@@ -119,7 +119,8 @@ final class DrainTest {
     }
 
     private void runRepairs() {
-        RepairPlanner.Failures failures = new RepairPlanner.Failures(new BitSet(), new BitSet(), new BitSet());
+        RepairPlanner.Failures failures =
+                new RepairPlanner.Failures(new BitSet(), new BitSet(), new BitSet(), new BitSet());
         for (int round = 0; round < 3; round++) {
             catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, failures, Set.of()));
         }

@@ -3,16 +3,19 @@ package gangway.coordinator.administration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Worker;
 import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
@@ -20,11 +23,15 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.sql.syntax.AdministrationStatement;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs one administration statement. None needs a ticket, so they work while every queue is full. */
 public final class AdministrationStatements {
+    private static final Duration FILE_CHECK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FILE_CHECK_POLL_INTERVAL = Duration.ofMillis(200);
+
     private final SessionState session;
     private final QueryRunner queries;
 
@@ -119,7 +126,35 @@ public final class AdministrationStatements {
                         "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost.");
             }
         }
+        if (session.getTransaction().getCatalog().workers().stream()
+                .noneMatch(
+                        worker -> worker.getName().equals(name) && worker.membership() == Worker.Membership.DRAINED)) {
+            awaitFileChecks(name);
+        }
         return applyChanges("DROP NODE", List.of(new CatalogChange.DropWorker(name)));
+    }
+
+    /** The commit judges the other replicas by the catalog, which shows a worker's losses only after its check. */
+    private void awaitFileChecks(String droppedName) {
+        long deadlineNanos = System.nanoTime() + FILE_CHECK_TIMEOUT.toNanos();
+        ControlPlane controlPlane = session.getServices().getControlPlane();
+        while (true) {
+            ReadResult.UncheckedWorkers workers = session.getCancellation()
+                    .awaitFuture(controlPlane.readState(
+                            new ReadRequest.ListUncheckedWorkers(), ReadResult.UncheckedWorkers.class));
+            String uncheckedName = Iterables.find(workers.names(), name -> !name.equals(droppedName), null);
+            if (uncheckedName == null) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "cannot drop worker \"%s\" because worker \"%s\" is still checking its files"
+                                .formatted(droppedName, uncheckedName),
+                        "Run the statement again later.");
+            }
+            Blocking.sleep(FILE_CHECK_POLL_INTERVAL);
+        }
     }
 
     private String applyAsAdministrator(String command, CatalogChange change) {

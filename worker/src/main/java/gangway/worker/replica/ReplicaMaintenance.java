@@ -15,6 +15,7 @@ import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private static final Duration SCRUB_TIME = Duration.ofMillis(5);
 
     private static final Duration SCRUB_TIME_AFTER_DAMAGE = Duration.ofSeconds(1);
+    private static final Duration VERIFICATION_TIME_PER_MANIFEST = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final SegmentStore store;
@@ -210,6 +212,20 @@ public final class ReplicaMaintenance implements AutoCloseable {
                     .stream()
                     .map(id -> new FileId(id.tableId(), id.shard(), id.writeId()))
                     .collect(Collectors.toSet());
+        }
+
+        @Override
+        public List<FileId> findDamagedFiles(Iterator<FileId> files) {
+            List<FileId> damagedFiles = new ArrayList<>();
+            long deadlineNanos = System.nanoTime() + VERIFICATION_TIME_PER_MANIFEST.toNanos();
+            while (files.hasNext() && System.nanoTime() - deadlineNanos < 0) {
+                FileId file = files.next();
+                verifyFile(toSegmentId(file));
+                if (!hasFile(file)) {
+                    damagedFiles.add(file);
+                }
+            }
+            return damagedFiles;
         }
 
         @Override
