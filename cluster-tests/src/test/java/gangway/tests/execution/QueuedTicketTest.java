@@ -3,6 +3,7 @@ package gangway.tests.execution;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
@@ -11,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -254,6 +256,43 @@ final class QueuedTicketTest {
                 SELECT count(*) FROM raised_orders a JOIN raised_orders b ON a.id = b.id % 1000 + 1 WHERE md5(a.id::text) <> ''""");
 
         assertThat(cluster.queryRows("TABLE raised_total")).containsExactly("1000000");
+    }
+
+    @Test
+    @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void ticketWithoutMemoryLetsTheTransactionsThatHoldItFinish() throws Exception {
+        createPausedTeam("cursors");
+        cluster.executeSql("CREATE TABLE cursors_notes (note text)", "GRANT ALL ON cursors_notes TO cursors");
+        List<Connection> connections = new ArrayList<>();
+        try {
+            // The cursors take all session memory of coordinator-1.
+            assertThatThrownBy(() -> {
+                        while (connections.size() < 100) {
+                            connections.add(cluster.openConnection(1, "cursors"));
+                            try (Statement statement = connections.getLast().createStatement()) {
+                                statement.execute(
+                                        "BEGIN; DECLARE c CURSOR FOR SELECT g, repeat('x', 900) FROM generate_series(1, 8000) g");
+                            }
+                        }
+                    })
+                    .hasMessageContaining("exhausted");
+            submitStatement(
+                    0,
+                    "cursors",
+                    "INSERT INTO cursors_notes SELECT repeat('x', 2000000 + n) FROM (VALUES (1), (2), (3), (4)) v (n)");
+            restartCoordinator("coordinator-0");
+            cluster.executeSql("ALTER TEAM cursors RESUME");
+
+            try (Statement statement = connections.getFirst().createStatement()) {
+                statement.execute("TABLE cursors_orders");
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+        waitForStates("cursors", "succeeded|2");
+        assertThat(cluster.queryRows("SELECT count(*) FROM cursors_notes")).containsExactly("4");
     }
 
     @Test

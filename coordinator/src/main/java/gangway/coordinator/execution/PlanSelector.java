@@ -103,6 +103,9 @@ final class PlanSelector {
     @Nullable
     DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
         DistributedPlan preferred = selectValidPlan(catalog);
+        if (granted.equals(ResourceVector.EMPTY)) {
+            return null;
+        }
         DistributedPlan resized = PlanResizer.limitThreads(preferred, granted.getMaxThreads());
         sharesThreads = PlanResizer.countMinThreads(preferred) > granted.getMaxThreads();
         return fitsGrant(resized.vector(), granted) ? resized : null;

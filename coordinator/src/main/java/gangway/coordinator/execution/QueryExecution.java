@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchEncoder;
 import gangway.columnar.SqlError;
@@ -12,6 +13,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.StorageLimits;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
+import gangway.control.protocol.Timeouts;
 import gangway.control.query.FailureCause;
 import gangway.control.query.RetryPolicy;
 import gangway.control.state.TicketRegistry;
@@ -103,6 +105,9 @@ final class QueryExecution implements Attempt.Listener {
     private long attemptStartNanos;
     private Duration runTime = Duration.ZERO;
     private long planDelayMillis;
+
+    /** Runs from the first try to make a required plan until a demand is sent. */
+    private final Stopwatch planStopwatch = Stopwatch.createUnstarted();
 
     private boolean isEnded;
 
@@ -290,20 +295,31 @@ final class QueryExecution implements Attempt.Listener {
         if (holdsGrant) {
             return;
         }
+        if (!planStopwatch.isRunning()) {
+            planStopwatch.start();
+        }
         try {
             if (!specification.isAnalyzed()) {
                 restoreAnalysis(null);
             }
-            Demand demand = planDemand();
-            controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
+            sendDemand(planDemand());
         } catch (SqlException exception) {
-            if (specification.request().isDetached() && SharedResource.isShortage(exception.getError())) {
+            if (!specification.request().isDetached() || !SharedResource.isShortage(exception.getError())) {
+                controlPlane.enqueueStep(controller -> controller.failPlan(queryId, exception.getError()));
+            } else if (planStopwatch.elapsed().toMillis() < Timeouts.PLAN_TIMEOUT_MILLIS) {
                 var _ = scheduleEvent(MEMORY_RETRY_DELAY_MILLIS, this::onPlanRequired);
             } else {
-                controlPlane.enqueueStep(controller -> controller.failPlan(queryId, exception.getError()));
+                // The sessions that hold the memory may be queued behind this ticket, so it waits under a grant without
+                // threads.
+                sendDemand(Demand.fromVector(ResourceVector.EMPTY));
             }
         }
         limitQueuedMemory();
+    }
+
+    private void sendDemand(Demand demand) {
+        planStopwatch.reset();
+        controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
     }
 
     void onGranted(Grant grant, Catalog committedCatalog) {
