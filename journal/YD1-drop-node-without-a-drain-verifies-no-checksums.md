@@ -15,13 +15,13 @@ The last worker verifies its checksums only while the catalog has a draining wor
 
 ## Fix
 
-Open. Two designs were considered, and neither was built. If the statement started a drain, a refused or rolled back `DROP NODE`
-would leave the worker draining, which cannot be undone. If it required one, it would refuse a statement that works in 0.4.0.
+The statement is refused in that case, and names the drain. It does not start one itself, because a `DROP NODE` that then failed
+or was rolled back would leave the worker draining, which cannot be undone.
 
 ## Test
 
-`LastReplicaTest.dropNodeWithoutADrainKeepsTheOnlyGoodCopy` is expected to fail.
+`LastReplicaTest.dropNodeWithoutADrainKeepsTheOnlyGoodCopy` lost the table without the fix.
 
 ## Cost
 
-None.
+One of two live workers needs a drain before `DROP NODE`, which 0.4.0 did not require.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The removal of one of two workers, which leaves one copy of each file. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -63,14 +62,9 @@ class LastReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "YD1: DROP NODE without a drain verifies no checksums", withExceptions = SQLException.class)
     void dropNodeWithoutADrainKeepsTheOnlyGoodCopy() throws Exception {
         damageSegment();
-        try {
-            cluster.executeSql(DROP_SQL);
-        } catch (SQLException refusal) {
-            assertThat(refusal.getSQLState()).isEqualTo("55006");
-        }
+        assertThatThrownBy(() -> cluster.executeSql(DROP_SQL)).hasMessageContaining("Drain it first");
 
         assertTableIsComplete();
     }
