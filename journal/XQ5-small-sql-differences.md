@@ -19,12 +19,14 @@ the `Expand`, once for each grouping set.
 ## Fix
 
 No hyphen may follow the year-month form. The sign of a float comes from the float. `greatest` and `least` first require a
-common type, as `coalesce` does. The manual lists the casts, which were not built. The volatile argument is still open.
+common type, as `coalesce` does. The manual lists the casts, which were not built.
+`AggregationBuilder` computes a volatile operand below the `Expand`.
 
 ## Test
 
 Cases in `intervals.txt`, `formatting.txt` and `conditions.txt` of `FunctionCasesTest`, with outcomes confirmed on PostgreSQL
 18. Each file failed without the fix.
+`volatile_grouping_sets.slt` covers the volatile operand.
 
 ## Cost
 

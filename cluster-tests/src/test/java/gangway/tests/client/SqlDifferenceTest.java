@@ -179,6 +179,19 @@ class SqlDifferenceTest extends ClientTestBase {
         assertSucceeds("TABLE mention");
     }
 
+    /** PostgreSQL refuses these, but a stored view may contain them. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id <= 1 FROM orders GROUP BY NOT (id > 1)",
+                "SELECT NOT (id > 1) FROM orders GROUP BY id <= 1",
+                "SELECT CASE id WHEN 1 THEN true ELSE false END FROM orders GROUP BY id = 1",
+                "SELECT (SELECT nullif(id, 1) IS NOT NULL) FROM orders GROUP BY nullif(id, 1)"
+            })
+    void acceptsAnotherSpellingOfAGroupKey(String query) throws SQLException {
+        client.assertRows(query + " ORDER BY 1", "f", "t");
+    }
+
     private void assertSucceeds(String sql) {
         assertThatCode(() -> client.queryRows(sql)).doesNotThrowAnyException();
     }

@@ -55,7 +55,7 @@ final class AggregationBuilder {
         scope.calls().aggregates.forEach((call, column) -> {
             AggregateComputation ordered =
                     call.orderBy().isEmpty() ? call.withOrder(getDefaultOrder(call, inputOrder)) : call;
-            calls.add(new Definition<>(column, ordered.mapExpressions(builder::prepareExpression)));
+            calls.add(new Definition<>(column, prepareCall(ordered)));
         });
         GroupedColumns groupedColumns =
                 new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
@@ -68,12 +68,38 @@ final class AggregationBuilder {
         }
         Expression setIndex = Literals.createInteger(0);
         if (sets.size() == 1) {
-            builder.addOperator(input -> new Aggregate(input, Definition.fromMap(keyColumns), calls));
+            builder.addOperator(input -> new Aggregate(
+                    input,
+                    Definition.mapValues(Definition.fromMap(keyColumns), WrittenConditions::normalizeConditions),
+                    calls));
         } else {
             setIndex = addGroupingSets(calls);
         }
         addGroupingMasks(setIndex);
         builder.setGroupedColumns(groupedColumns);
+    }
+
+    /** A sort key that repeats an argument gets that argument's value. */
+    private AggregateComputation prepareCall(AggregateComputation call) {
+        List<Expression> arguments = new ArrayList<>();
+        for (Expression argument : call.arguments()) {
+            boolean isDirect = call.function().isOrderedSet() && !arguments.isEmpty();
+            arguments.add(isDirect ? builder.prepareExpression(argument) : prepareOperand(argument));
+        }
+        Expression filter = prepareOperand(call.filter());
+        List<OrderKey> orderBy = OrderKey.mapExpressions(
+                call.orderBy(),
+                key -> call.arguments().contains(key)
+                        ? arguments.get(call.arguments().indexOf(key))
+                        : prepareOperand(key));
+        return new AggregateComputation(
+                call.function(), List.copyOf(arguments), call.isDistinct(), filter, orderBy, call.type());
+    }
+
+    /** A volatile operand is computed before its row is repeated for each grouping set. */
+    private Expression prepareOperand(Expression operand) {
+        Expression normalized = WrittenConditions.normalizeConditions(operand);
+        return builder.prepareExpression(sets.size() == 1 ? normalized : context.shareIfVolatile(normalized));
     }
 
     /** A percentile's fraction must be constant within a group, as keys and uncorrelated subqueries are. */
@@ -124,7 +150,9 @@ final class AggregationBuilder {
             List<Expression> index = List.of(Literals.createInteger(rows.size()));
             rows.add(QueryNodes.concatenate(
                     keyColumns.keySet().stream()
-                            .map(key -> set.contains(key) ? key : new Constant(null, key.type()))
+                            .map(key -> set.contains(key)
+                                    ? WrittenConditions.normalizeConditions(key)
+                                    : new Constant(null, key.type()))
                             .toList(),
                     index));
             if (set.isEmpty()) {

@@ -142,7 +142,9 @@ final class CallAnalyzer {
             }
             case "nullif" -> {
                 checkArgumentCount(name, arguments.size() == 2);
-                yield SpecialForms.createNullIf(context.shareIfVolatile(arguments.getFirst()), arguments.getLast());
+                yield new WrittenConditions(scope)
+                        .markImpliedBranches(SpecialForms.createNullIf(
+                                context.shareIfVolatile(arguments.getFirst()), arguments.getLast()));
             }
             case "grouping" -> {
                 checkArgumentCount(name, !arguments.isEmpty() && arguments.size() <= MAX_GROUPING_ARGUMENT_COUNT);

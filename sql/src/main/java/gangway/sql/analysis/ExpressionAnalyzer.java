@@ -68,10 +68,12 @@ final class ExpressionAnalyzer {
 
     private final AnalysisContext context;
     private final Scope scope;
+    private final WrittenConditions writtenConditions;
 
     ExpressionAnalyzer(AnalysisContext context, Scope scope) {
         this.context = context;
         this.scope = scope;
+        this.writtenConditions = new WrittenConditions(scope);
     }
 
     Expression analyzeExpression(SqlExpression expression) {
@@ -141,7 +143,7 @@ final class ExpressionAnalyzer {
             case OperatorCall call -> resolveOperator(call.symbol(), call.operands());
             case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction.operands()));
             case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction.operands()));
-            case Negation negation -> negateCondition(analyzeCondition("NOT", negation.operand()));
+            case Negation negation -> resolveNegation(negation);
             case NullTest test -> resolveNullTest(test);
             case BooleanTest test -> resolveBooleanTest(test);
             case DistinctTest test -> resolveDistinctTest(test);
@@ -200,6 +202,14 @@ final class ExpressionAnalyzer {
         };
     }
 
+    private Expression resolveNegation(Negation negation) {
+        Expression operand = analyzeCondition("NOT", negation.operand());
+        // PostgreSQL reads IS NOT DISTINCT FROM, and NOT IN with a subquery, as a prefix NOT.
+        boolean isImplied = negation.isInfix()
+                && !(negation.operand() instanceof DistinctTest || negation.operand() instanceof QuantifiedSubquery);
+        return writtenConditions.negateCondition(isImplied ? writtenConditions.markImpliedTests(operand) : operand);
+    }
+
     private List<Expression> analyzeConditions(String construct, List<SqlExpression> conditions) {
         List<Expression> results = new ArrayList<>();
         for (SqlExpression condition : conditions) {
@@ -240,7 +250,9 @@ final class ExpressionAnalyzer {
         Namespace.Table table = scope.findWholeRow(test.operand());
         List<Expression> fields = table == null ? analyzeRow(test.operand()) : readWholeRow(table);
         return Expressions.combineConjuncts(fields.stream()
-                .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
+                .<Expression>map(field -> test.isNegated()
+                        ? new Not(writtenConditions.markImplied(new IsNull(field)))
+                        : new IsNull(field))
                 .toList());
     }
 
@@ -269,7 +281,11 @@ final class ExpressionAnalyzer {
             return new IsNull(analyzeCondition("IS UNKNOWN", test.operand()));
         }
         Expression operand = analyzeCondition(value ? "IS TRUE" : "IS FALSE", test.operand());
-        return new Coalesce(List.of(value ? operand : negateCondition(operand), Constant.FALSE), DataType.BOOLEAN);
+        return new Coalesce(
+                List.of(
+                        value ? operand : writtenConditions.markImplied(writtenConditions.negateCondition(operand)),
+                        Constant.FALSE),
+                DataType.BOOLEAN);
     }
 
     private Expression resolveRangeTest(SqlExpression.RangeTest test) {
@@ -366,6 +382,7 @@ final class ExpressionAnalyzer {
                 branches, choice.elseResult() == null ? null : analyzeExpression(choice.elseResult()));
         context.caseDepth--;
         scope.calls().rejectCalls(result, "CASE", FunctionKind.SET_RETURNING);
-        return SubqueryGuards.guardSubqueries(context, result);
+        return SubqueryGuards.guardSubqueries(
+                context, operand == null ? result : writtenConditions.markImpliedBranches(result));
     }
 }

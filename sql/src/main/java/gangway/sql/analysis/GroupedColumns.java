@@ -7,6 +7,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -14,7 +15,16 @@ import java.util.Map;
  *
  * @param inputIds the columns that the aggregation hides
  */
-record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+record GroupedColumns(
+        Map<Expression, ColumnReference> keys,
+        Map<Expression, ColumnReference> normalizedKeys,
+        BitSet inputIds,
+        Namespace namespace) {
+    GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+        this(keys, new HashMap<>(), inputIds, namespace);
+        keys.forEach((key, column) -> normalizedKeys.putIfAbsent(WrittenConditions.normalizeConditions(key), column));
+    }
+
     /** Returns the key column that equals {@code item}, a result column or sort key, or else {@code item} itself. */
     Expression resolveItem(Expression item) {
         ColumnReference key = keys.get(Literals.resolveUnknown(item));
@@ -28,7 +38,9 @@ record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Na
 
     /** As in PostgreSQL, a subquery reads key columns. It reads a key expression only if that has an ungrouped column. */
     Expression rewriteSubqueryExpression(Expression expression) {
-        return expression instanceof ColumnReference || (keys.containsKey(expression) && hasUngroupedColumn(expression))
+        return expression instanceof ColumnReference
+                        || ((keys.containsKey(expression) || normalizedKeys.containsKey(expression))
+                                && hasUngroupedColumn(expression))
                 ? rewriteOuterReferences(expression)
                 : Expressions.mapChildren(expression, this::rewriteSubqueryExpression);
     }
@@ -42,19 +54,43 @@ record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Na
     }
 
     Expression rewriteOuterReferences(Expression expression) {
-        if (!Expressions.getColumnIndexes(expression).intersects(inputIds)) {
+        Expression rewritten = replaceKeys(expression);
+        Expressions.visitNodes(rewritten, node -> {
+            if (node instanceof ColumnReference column && inputIds.get(column.index())) {
+                throw new SqlException(
+                        SqlState.GROUPING_ERROR,
+                        "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+                                .formatted(namespace.findColumnName(Expressions.getColumnIndexes(column))));
+            }
+        });
+        return rewritten;
+    }
+
+    private Expression replaceKeys(Expression expression) {
+        if (!hasInputColumn(expression)) {
             return expression;
         }
         ColumnReference key = keys.get(expression);
         if (key != null) {
             return key;
         }
-        if (expression instanceof ColumnReference) {
-            throw new SqlException(
-                    SqlState.GROUPING_ERROR,
-                    "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
-                            .formatted(namespace.findColumnName(Expressions.getColumnIndexes(expression))));
-        }
-        return Expressions.mapChildren(expression, this::rewriteOuterReferences);
+        Expression rewritten = WrittenConditions.mapWrittenChildren(expression, this::replaceKeys);
+        // A stored view may spell a key differently. PostgreSQL too reads the key k <= 3 for NOT (k > 3) if k is
+        // grouped.
+        boolean allowsOtherSpelling = hasInputColumn(rewritten) || isConditionOnColumns(expression);
+        ColumnReference equivalentKey =
+                allowsOtherSpelling ? normalizedKeys.get(WrittenConditions.normalizeConditions(expression)) : null;
+        return equivalentKey != null ? equivalentKey : rewritten;
+    }
+
+    /** Returns whether {@code expression} is a negation or comparison that contains no key other than columns. */
+    private boolean isConditionOnColumns(Expression expression) {
+        return (expression instanceof Expression.Not || expression instanceof Expression.Comparison)
+                && !Expressions.containsNode(
+                        expression, node -> !(node instanceof ColumnReference) && keys.containsKey(node));
+    }
+
+    private boolean hasInputColumn(Expression expression) {
+        return Expressions.getColumnIndexes(expression).intersects(inputIds);
     }
 }

@@ -186,7 +186,9 @@ final class NodeBuilder {
     }
 
     private Expression rewriteExpression(Expression expression) {
-        return groupedColumns == null ? expression : groupedColumns.rewriteExpression(matchGroupKeys(expression));
+        return groupedColumns == null
+                ? expression
+                : WrittenConditions.normalizeConditions(groupedColumns.rewriteExpression(matchGroupKeys(expression)));
     }
 
     /** Replaces each repetition of a group key that has a subquery by the key's column. */

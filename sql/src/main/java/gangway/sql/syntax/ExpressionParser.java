@@ -106,7 +106,7 @@ final class ExpressionParser {
     private SqlExpression parsePrefix() {
         int position = tokens.getPosition();
         if (tokens.accept("not")) {
-            return new Negation(parseAbove(Precedence.NOT), position);
+            return new Negation(parseAbove(Precedence.NOT), false, position);
         }
         Precedence level = tokens.isAtAny("+", "-") ? Precedence.SIGN : peekPrecedence();
         if (level == Precedence.SIGN || level == Precedence.OTHER_OPERATOR) {
@@ -256,6 +256,6 @@ final class ExpressionParser {
     }
 
     private static SqlExpression negateIf(boolean isNegated, SqlExpression operand) {
-        return isNegated ? new Negation(operand, operand.position()) : operand;
+        return isNegated ? new Negation(operand, true, operand.position()) : operand;
     }
 }

@@ -38,7 +38,8 @@ public sealed interface SqlExpression {
 
     record Disjunction(List<SqlExpression> operands, int position) implements SqlExpression {}
 
-    record Negation(SqlExpression operand, int position) implements SqlExpression {}
+    /** {@code isInfix} is true for the {@code NOT} inside a predicate, as in {@code NOT IN}. */
+    record Negation(SqlExpression operand, boolean isInfix, int position) implements SqlExpression {}
 
     record NullTest(SqlExpression operand, boolean isNegated, int position) implements SqlExpression {}
 

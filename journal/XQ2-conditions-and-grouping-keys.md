@@ -1,0 +1,36 @@
+# XQ2: Conditions were expanded before they were matched with grouping keys
+
+## Found by
+
+The independent test of SQL answers against PostgreSQL 18. 0.4.0 has the bug too.
+
+## Symptom
+
+Under `ROLLUP (k, k > 3)`, `NOT (k > 3)` had a value in the subtotal of `k`, where PostgreSQL has NULL. With the key `k IS
+NULL` or `k = 3`, the expressions `k IS NOT NULL`, `CASE k WHEN 3` and `nullif(k, 3)` read that key instead of `k`. `NOT IN`,
+`NOT BETWEEN` and `IS NOT TRUE` did the same. `SELECT NOT (k > 3) ... GROUP BY k > 3` was error 42803.
+
+## Cause
+
+`ExpressionAnalyzer` merged `NOT` into comparisons and expanded the other forms. `GroupedColumns` then looked keys up by
+equality.
+
+## Fix
+
+In a query with `GROUP BY`, `WrittenConditions` keeps `NOT` and marks the conditions that a construct only implies, which
+match no key. Both are normalized after the matching. An expression that would otherwise be error 42803 still matches a key
+with the same normal form, because a stored view may rely on that.
+
+The first attempt changed nothing: it read `hasGroupBy` in the analyzer's constructor, before that field is set.
+The second matched written forms only, and differed from PostgreSQL, which reads the key `k <= 3` for `NOT (k > 3)` if `k` is
+a key too.
+
+## Test
+
+`condition_grouping_keys.slt`, which also runs on PostgreSQL, and of which 11 queries failed while the fix was inactive.
+`SqlDifferenceTest.acceptsAnotherSpellingOfAGroupKey` covers the other spellings.
+
+## Cost
+
+One more pass over a grouped query's expressions during analysis, not measured. As in PostgreSQL, an argument of `GROUPING`,
+or a sort key of a grouped `SELECT DISTINCT`, must now spell a negation as its key does.
