@@ -20,8 +20,8 @@ beyond the range of `timestamp`.
 
 ## Test
 
-None of its own; the code is that from before the change.
+`ViewSecurityTest.prunesTheScanOfAViewByDateConditions`, added with the later fix of the leak.
 
 ## Cost
 
-The leak remains.
+The leak remained until a guarded copy of such a condition passed the barrier.

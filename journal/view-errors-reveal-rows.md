@@ -23,25 +23,36 @@ ended the pruning for `day > current_date - 30`. A function or cast of a conditi
 `bigint::oid` do stay above it. The first version missed that a joined table can supply such a date; a join condition
 that converts a date now keeps the barrier. Measurements need `SELECT` on the scanned tables.
 
-Left: estimates and run times depend on removed rows. A function or cast of the view's own date column still passes the
-barrier, and fails if a removed row has a date at the limits of `timestamp`.
+Left: estimates and run times depend on removed rows.
+
+A function or cast of the view's own date column still passed the barrier, and failed if a removed row had a date at the
+limits of `timestamp`. So did `extract` of `infinity`, and 14 nested calls of `date_trunc` on the year 500.
 
 Keeping every such conversion above the barrier (`hasChosenColumns` in `BarrierRules.canPass`) was built, and ends that leak.
 It was not kept, because each view then scans and joins its whole table for `extract(year FROM day) = 2010`: with 10 million
 rows, 0.18 and 0.19 s instead of 0.06 and 0.07 s. Deciding by the column's statistics was rejected by reading: a compaction of
-95% of the rows replaces them, and `infinity` hides the greatest finite date. A fix needs a form of condition that a scan uses
-for pruning and never evaluates.
+95% of the rows replaces them, and `infinity` hides the greatest finite date.
 
 It was then landed after all, because the manual promises the barrier, and undone because it caused
-[VI4](VI4-date-conditions-stay-above-views.md). `convertsNoDateOfAFilteredRow` is expected to fail.
+[VI4](VI4-date-conditions-stay-above-views.md).
+
+The fix that stayed has two parts. The implicit cast in a comparison saturates, as in PostgreSQL, so a comparison of a column
+with constants cannot fail and passes as before. That alone would not prune for `date_trunc('month', day) = …`. Such a
+condition stays above the barrier, and `day < min OR day > max OR condition` passes (`DateGuards`). The scan turns it into
+ranges, and a disjunct that converts a date is never evaluated before those written ahead of it.
 
 ## Test
 
 `ViewSecurityTest.failsIndependentlyOfFilteredRows` (11 conditions), `convertsNoDateOfAJoinedTableForAFilteredRow` and
-`showsMeasurementsOnlyToReadersOfTheTables` fail without the fix.
+`showsMeasurementsOnlyToReadersOfTheTables` fail without the fix. So do `convertsNoDateOfAFilteredRow`,
+`appliesNoRepeatedTruncationToAFilteredRow` and 13 of the 14 conditions of `ignoresExtremeDatesOfFilteredRows`.
+`prunesTheScanOfAViewByDateConditions` checks that a view scans as many rows as its inlined query.
 
 ## Cost
 
 A query on a view fails for an invalid constant that no row reaches. `LIKE ANY` on a filtering view is evaluated after
 the view, and its joins are not reordered with a reader's join that converts a date. A reader without `SELECT` on a
 view's tables sees no measurements, even if the view removes no rows.
+
+A function of a date in a reader's condition is evaluated again for the rows that the view returns, and the view's joins are
+not reordered with the reader's. A block with an infinite date is not pruned by such a condition.

@@ -6,11 +6,11 @@ import com.google.common.collect.Iterables;
 import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view gives another team its own rows, and nothing else. */
 class ViewSecurityTest extends ClientTestBase {
@@ -27,7 +27,16 @@ class ViewSecurityTest extends ClientTestBase {
                     "GRANT USAGE ON SCHEMA finance TO sales",
                     "CREATE TABLE finance.pay (id int, note text) DISTRIBUTED BY (id)",
                     "INSERT INTO finance.pay VALUES (1, 'secret'), (2, '7')",
-                    "CREATE TABLE finance.hidden AS SELECT 1 AS id");
+                    "CREATE TABLE finance.hidden AS SELECT 1 AS id",
+                    "CREATE TABLE finance.events (id int, day date, at timestamp, zoned timestamptz) DISTRIBUTED REPLICATED",
+                    """
+                    INSERT INTO finance.events VALUES
+                        (1, date '5000000-01-01', timestamp '294246-12-31 23:00', timestamptz '294246-12-31 23:00+00'),
+                        (1, '4714-11-24 BC', '4714-11-24 BC', '4714-11-24 00:00+00 BC'),
+                        (1, 'infinity', 'infinity', '-infinity'),
+                        (1, '0500-01-01', '0500-01-01', '0500-01-01')
+                    UNION ALL SELECT 2, '9000-03-04', '9000-03-04', '9000-03-04' FROM generate_series(1, 2000)""",
+                    "CREATE VIEW finance.visible_events AS SELECT * FROM finance.events p WHERE " + IS_VISIBLE);
         }
     }
 
@@ -109,9 +118,6 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "View barriers: a removed row's date beyond the range of timestamp fails the reader's conversion",
-            withExceptions = AssertionError.class)
     void convertsNoDateOfAFilteredRow() throws SQLException {
         client.execute(
                 "CREATE TABLE finance.days AS SELECT 1 AS id, date '5000000-01-01' AS day",
@@ -120,6 +126,82 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(client.startStatement("SELECT id FROM visible_days WHERE to_char(day, 'YYYY') = '2000'")
                         .join())
                 .isEqualTo("00000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "day < timestamp 'infinity'",
+                "day <> timestamp '2020-01-01 12:00'",
+                "day NOT IN (timestamptz '2020-01-01 12:00', timestamptz '2020-01-02 12:00')",
+                "at < timestamptz 'infinity'",
+                "day = at",
+                "day::timestamp IS NOT NULL",
+                "at::timestamptz IS NOT NULL",
+                "to_char(day, 'MM') = '03'",
+                "id = 7 OR to_char(day, 'MM') = to_char(zoned, 'MM')",
+                "extract(year FROM day) <> 2000",
+                "extract(epoch FROM zoned) <> 0",
+                "date_trunc('millennium', zoned) <> now()",
+                "date_trunc('month', zoned::date) <> now()",
+                "zoned::date::text <> zoned::text"
+            })
+    void ignoresExtremeDatesOfFilteredRows(String condition) throws SQLException {
+        for (String zone : List.of("UTC", "America/New_York", "Asia/Tokyo")) {
+            client.execute("SET TimeZone = '" + zone + "'");
+            client.assertRows("SELECT count(*) FROM finance.visible_events WHERE " + condition, "2000");
+        }
+    }
+
+    @Test
+    void appliesNoRepeatedTruncationToAFilteredRow() throws SQLException {
+        String truncation = "date_trunc('millennium', date_trunc('decade', ".repeat(7) + "at" + "))".repeat(7);
+
+        client.assertRows(
+                "SELECT count(*) FROM finance.visible_events WHERE at BETWEEN '0001-01-01' AND '9999-01-01' AND "
+                        + truncation + " IS NOT NULL",
+                "2000");
+    }
+
+    @Test
+    void comparesButDoesNotConvertAnExtremeDateOfAVisibleRow() throws SQLException {
+        client.execute("CREATE VIEW extremes AS SELECT day FROM finance.events WHERE id = 1");
+
+        client.assertRows(
+                "SELECT day FROM extremes WHERE day > timestamp '294246-12-31 23:00' AND day < timestamp 'infinity'",
+                "5000000-01-01");
+        client.assertError("22008", "SELECT day FROM extremes WHERE to_char(day, 'YYYY') = '2000'");
+    }
+
+    @Test
+    void prunesTheScanOfAViewByDateConditions() throws SQLException {
+        String query = "SELECT * FROM history p WHERE " + IS_VISIBLE;
+        client.execute(
+                "CREATE TABLE history (id int, day date, at timestamp) DISTRIBUTED REPLICATED",
+                "INSERT INTO history SELECT n, date '2000-01-01' + n / 200, date '2000-01-01' + n / 200"
+                        + " FROM generate_series(1, 1000000) n ORDER BY n",
+                "CREATE VIEW visible_history AS " + query);
+        for (String condition : List.of(
+                "day >= date '2013-09-01' - interval '30 days'",
+                "date_trunc('month', day) = '2010-03-01'",
+                "extract(year FROM day) = 2010",
+                "to_char(day, 'YYYY-MM') = '2010-03'",
+                "extract(year FROM at) = 2010 AND extract(month FROM at) = 3")) {
+            String sql = "EXPLAIN ANALYZE SELECT sum(id) FROM %s v WHERE " + condition;
+
+            assertThat(countScannedRows(sql.formatted("visible_history")))
+                    .as(condition)
+                    .isEqualTo(countScannedRows(sql.formatted("(" + query + ")")))
+                    .isBetween(1000L, 500_000L);
+        }
+    }
+
+    private long countScannedRows(String sql) throws SQLException {
+        return Pattern.compile("scanned=(\\d+)")
+                .matcher(readPlan(sql))
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
     }
 
     @Test

@@ -196,10 +196,23 @@ final class NodeCompiler {
         Expression right = alignScale(comparison.right(), scale);
         ComparisonOperator operator = comparison.operator();
         ComparisonKernel kernel = new ComparisonKernel(operator, left.type(), right.type());
-        return compileKernel(
+        // Two saturated operands would be equal.
+        boolean canSaturate = !(isTimestampPromotion(left) && isTimestampPromotion(right));
+        return new KernelNode(
                 operator.isStrict() ? kernel : BooleanKernels.createDistinct(operator, kernel),
                 operator.isStrict(),
-                List.of(left, right));
+                canSaturate ? compileComparedValue(left) : compileValue(left),
+                canSaturate ? compileComparedValue(right) : compileValue(right));
+    }
+
+    private Node compileComparedValue(Expression operand) {
+        return operand instanceof Cast cast && CastKernels.isTimestampPromotion(cast)
+                ? new KernelNode(CastKernels.createSaturatingKernel(cast, context), true, compileValue(cast.operand()))
+                : compileValue(operand);
+    }
+
+    private static boolean isTimestampPromotion(Expression operand) {
+        return operand instanceof Cast cast && CastKernels.isTimestampPromotion(cast);
     }
 
     private static int getComparisonScale(Expression operand) {
@@ -237,7 +250,7 @@ final class NodeCompiler {
         }
         if (tests.isEmpty()) {
             return new KernelNode(
-                    new InSetKernel(inList.operand().type(), values), true, compileValue(inList.operand()));
+                    new InSetKernel(inList.operand().type(), values), true, compileComparedValue(inList.operand()));
         }
         if (!constants.isEmpty()) {
             tests.addFirst(new InList(inList.operand(), constants));

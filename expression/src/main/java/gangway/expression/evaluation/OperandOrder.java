@@ -4,6 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.RowFailures;
 import java.util.ArrayList;
@@ -41,7 +42,10 @@ final class OperandOrder {
                 || expressions.stream().anyMatch(FunctionRegistry::isVolatile);
         nextSampledBatch = isFixed ? Long.MAX_VALUE : 1;
         for (int index = 0; !isFixed && index < operands.length; index++) {
-            canFail[index] = RowFailures.canFail(expressions.get(index));
+            canFail[index] = RowFailures.canFail(expressions.get(index))
+                    // Below a view's barrier, earlier disjuncts accept the dates for which a conversion fails.
+                    || (!isConjunction
+                            && Expressions.containsNode(expressions.get(index), RowFailures::isDateConversion));
         }
     }
 

@@ -95,6 +95,14 @@ public final class RowFailures {
                                 });
     }
 
+    /** Returns whether {@code node} is a function or cast that may fail for an infinite date, or one near a limit of timestamp. */
+    public static boolean isDateConversion(Expression node) {
+        TypeKind kind = node.type().kind();
+        return (node instanceof Call
+                        || (node instanceof Cast && (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)))
+                && Expressions.getChildren(node).stream().anyMatch(operand -> isDateOrTimestamp(operand.type()));
+    }
+
     private static boolean isChosenDate(Expression operand, boolean hasChosenColumns) {
         return isDateOrTimestamp(operand.type())
                 && hasColumns(operand)

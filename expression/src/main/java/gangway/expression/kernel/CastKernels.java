@@ -3,6 +3,7 @@ package gangway.expression.kernel;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.VectorBuilder;
@@ -10,6 +11,7 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Cast;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.TextRows;
+import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
 import gangway.expression.value.TimeZones;
 import java.time.ZoneOffset;
@@ -72,6 +74,36 @@ public final class CastKernels {
             return createLengthCheck(target.precision(), boxed);
         }
         return NumberCastKernels.createKernel(source, target, converter, boxed);
+    }
+
+    /** Returns whether {@code cast} is the implicit conversion of a date or timestamp to a wider one of those types. */
+    public static boolean isTimestampPromotion(Cast cast) {
+        DataType source = cast.operand().type();
+        DataType target = cast.type();
+        return !cast.isExplicit()
+                && DateTimes.hasInfinity(source.kind())
+                && source.kind() != target.kind()
+                && (target.kind() == TypeKind.TIMESTAMP || target.kind() == TypeKind.TIMESTAMPTZ)
+                && target.precision() == DataType.UNSPECIFIED;
+    }
+
+    /**
+     * Creates the kernel of a {@linkplain #isTimestampPromotion promotion} whose result is only compared. As in PostgreSQL, a
+     * value that is out of range lies between the finite timestamps and infinity.
+     */
+    public static Kernel createSaturatingKernel(Cast cast, EvaluationContext context) {
+        LongUnaryOperator converter =
+                Casts.createDateTimeConverter(cast.operand().type().kind(), cast.type(), context.getSession());
+        Kernel general = LongKernels.createUnary(0, value -> {
+            try {
+                return converter.applyAsLong(value);
+            } catch (SqlException _) {
+                return value > 0 ? DateTimes.INFINITY - 1 : DateTimes.NEGATIVE_INFINITY + 1;
+            }
+        });
+        return cast.operand().type().kind() == TypeKind.DATE && cast.type().kind() == TypeKind.TIMESTAMP
+                ? DateTimeKernels.createDateToTimestamp(general)
+                : general;
     }
 
     /** Returns a kernel for a cast that needs no boxed fallback, or null. */

@@ -12,6 +12,7 @@ import gangway.sql.algebra.QueryNodes;
 import gangway.sql.algebra.ViewBarriers;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which conditions pass the barriers of {@link ViewBarriers}, and which barriers are needed afterwards. */
 final class BarrierRules {
@@ -25,7 +26,16 @@ final class BarrierRules {
     private BarrierRules() {}
 
     static boolean canPass(Expression conjunct, Sort sort) {
-        return isBarrier(sort) && !RowFailures.canFailDeliberately(conjunct, /* hasChosenColumns= */ false);
+        return conjunct.equals(findGuardedCondition(conjunct, sort));
+    }
+
+    /** Returns a condition that {@code conjunct} implies and that can pass {@code node}, or null if date guards give none. */
+    static @Nullable Expression findGuardedCondition(Expression conjunct, QueryNode node) {
+        return node instanceof Sort sort
+                        && isBarrier(sort)
+                        && !RowFailures.canFailDeliberately(conjunct, /* hasChosenColumns= */ false)
+                ? DateGuards.addGuards(conjunct)
+                : null;
     }
 
     static boolean containsBarrier(QueryNode tree) {

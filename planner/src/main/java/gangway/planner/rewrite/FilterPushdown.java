@@ -86,8 +86,10 @@ final class FilterPushdown {
             // A disjunction that must stay may still imply a condition on the input.
             Expression implied = canPush.test(conjunct)
                     ? conjunct
-                    : Predicates.weakenPredicate(
-                            conjunct, canPush.and(term -> Predicates.findComparedColumn(term) != null));
+                    : Objects.requireNonNullElseGet(
+                            BarrierRules.findGuardedCondition(conjunct, node),
+                            () -> Predicates.weakenPredicate(
+                                    conjunct, canPush.and(term -> Predicates.findComparedColumn(term) != null)));
             Expression inlined = QueryNodes.substituteColumns(implied, derivedColumns);
             boolean isSmall = countNodes(inlined) <= countNodes(conjunct) + MAX_ADDED_NODE_COUNT;
             if (isSmall) {

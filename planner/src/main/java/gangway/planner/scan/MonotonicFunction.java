@@ -98,6 +98,9 @@ final class MonotonicFunction {
 
     /** Returns the least value whose result compares with {@code bound} as at least {@code minOrder}, or null if it is not in the searched years. */
     private @Nullable Long findFirstValue(Object bound, int minOrder) {
+        if (expression instanceof ColumnReference && bound instanceof Long value && !DateTimes.isInfinite(value)) {
+            return value + minOrder;
+        }
         long low = FIRST_DATE * unitsPerDay;
         long high = END_DATE * unitsPerDay;
         while (low < high) {

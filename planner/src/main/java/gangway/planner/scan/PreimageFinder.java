@@ -92,7 +92,7 @@ final class PreimageFinder {
         if (bounded.isEmpty() || !isFunctionOfColumn(condition)) {
             return null;
         }
-        Expression function = MemoKeys.findDateFunction(condition, column);
+        Expression function = MemoKeys.findDateFunction(removeFalseDisjuncts(condition, bounded), column);
         long margin = hasLocalDays() ? 1 : 0;
         long[] days = bounded.stream()
                 .flatMapToLong(range -> LongStream.rangeClosed(
@@ -117,6 +117,20 @@ final class PreimageFinder {
             }
         }
         return new Preimage(ImmutableRangeSet.copyOf(accepted), isExact);
+    }
+
+    /** Removes the disjuncts of {@code condition} that accept no value of {@code ranges}. */
+    private Expression removeFalseDisjuncts(Expression condition, List<Range<Long>> ranges) {
+        if (!(condition instanceof Or(List<Expression> operands)) || operands.size() > MAX_DISJUNCT_COUNT) {
+            return condition;
+        }
+        List<Expression> remaining = operands.stream()
+                .filter(operand -> {
+                    Preimage preimage = findPreimage(operand);
+                    return preimage == null || ranges.stream().anyMatch(preimage.values()::intersects);
+                })
+                .toList();
+        return remaining.isEmpty() ? condition : new Or(remaining);
     }
 
     private List<Preimage> findPreimages(List<Expression> conditions) {
