@@ -25,6 +25,9 @@ The first attempt changed nothing: it read `hasGroupBy` in the analyzer's constr
 The second matched written forms only, and differed from PostgreSQL, which reads the key `k <= 3` for `NOT (k > 3)` if `k` is
 a key too.
 
+Still open, and not attempted: an implicit cast does not match an explicit one, so `SELECT k + 0.5 ... GROUP BY k::numeric` is
+error 42803. `SqlDifferenceTest.matchesAnImplicitCastWithAGroupKey` is expected to fail.
+
 ## Test
 
 `condition_grouping_keys.slt`, which also runs on PostgreSQL, and of which 11 queries failed while the fix was inactive.

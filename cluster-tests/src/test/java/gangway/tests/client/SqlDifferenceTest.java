@@ -192,6 +192,14 @@ class SqlDifferenceTest extends ClientTestBase {
         client.assertRows(query + " ORDER BY 1", "f", "t");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "XQ2: an implicit cast does not match an explicit one",
+            withExceptions = AssertionError.class)
+    void matchesAnImplicitCastWithAGroupKey() {
+        assertSucceeds("SELECT id + 0.5 FROM orders GROUP BY id::numeric");
+    }
+
     private void assertSucceeds(String sql) {
         assertThatCode(() -> client.queryRows(sql)).doesNotThrowAnyException();
     }
