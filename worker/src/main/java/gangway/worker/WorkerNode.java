@@ -81,8 +81,7 @@ public final class WorkerNode implements AutoCloseable {
                         config.advertisedHost(),
                         options.threadCapacity(),
                         options.coreCount())
-                .withIntactBootId(inventory.findIntactBootId(store.listSegments()));
-        storeInventory = () -> inventory.storeInventory(identity.bootId(), store.listSegments());
+                .withIntactBootId(inventory.findIntactBootId(store.listSegments(), store::verifySegment));
         PositionFile positionFile = new PositionFile(directory.resolve("position"));
         WorkerController controller = new WorkerController(
                 identity,
@@ -120,6 +119,8 @@ public final class WorkerNode implements AutoCloseable {
                         onFatalError.accept(reason);
                     }
                 });
+        storeInventory = () ->
+                inventory.storeInventory(identity.bootId(), store.listSegments(), queries.getMinUncommittedWriteId());
         warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);
     }
 

@@ -45,6 +45,7 @@ public final class WorkerController {
 
     private long requestedFence;
     private long oldestOpenWriteId = Long.MAX_VALUE;
+    private long minUncommittedWriteId;
     private long repliedAtMillis;
     private boolean isStopping;
     private long stopStartMillis;
@@ -185,6 +186,11 @@ public final class WorkerController {
                 && nowMillis - repliedAtMillis < Timeouts.WORKER_TIMEOUT_MILLIS;
     }
 
+    /** Returns a lower bound on the ids of the writes whose commits may still count this worker, or 0 before the first reply. */
+    public long getMinUncommittedWriteId() {
+        return minUncommittedWriteId;
+    }
+
     public int getTombstoneCount() {
         return ledger.getTombstoneCount();
     }
@@ -212,6 +218,7 @@ public final class WorkerController {
             position = reply.position();
         }
         oldestOpenWriteId = reply.oldestOpenWriteId();
+        minUncommittedWriteId = Math.min(oldestOpenWriteId, reply.position().stateIndex() + 1);
         repliedAtMillis = nowMillis;
         if (pendingStopReplyCount > 0) {
             stopStateIndex = position.stateIndex();

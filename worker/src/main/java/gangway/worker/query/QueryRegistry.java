@@ -135,6 +135,11 @@ public final class QueryRegistry {
         return queriesByGrantIndex.isEmpty() && lastActivityMillis < NodeTimer.readClockMillis() - period.toMillis();
     }
 
+    /** See {@link WorkerController#getMinUncommittedWriteId}. */
+    public synchronized long getMinUncommittedWriteId() {
+        return controller.getMinUncommittedWriteId();
+    }
+
     /** See {@link WorkerController#hasOpenWrite}. */
     public synchronized boolean hasOpenWrite() {
         return controller.hasOpenWrite(NodeTimer.readClockMillis());
