@@ -157,6 +157,23 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ANALYZE", "ANALYZE #s.owned, #s.staging"})
+    void analyzesATableWhileAColumnIsDropped(String sql) throws SQLException {
+        try (SqlClient session = connect(0, prefix + "lee")) {
+            session.execute(expandNames("INSERT INTO #s.owned VALUES (1)"));
+            session.execute(expandNames("CREATE TABLE #s.staging AS SELECT 1 AS id"));
+            for (int count = 0; count < 40; count++) {
+                session.execute(expandNames("ALTER TABLE #s.staging ADD COLUMN extra int"));
+
+                var drop = otherClient.startStatement(expandNames("ALTER TABLE #s.staging DROP COLUMN extra"));
+                var analysis = session.startStatement(expandNames(sql));
+
+                assertThat(List.of(drop.join(), analysis.join())).containsOnly("00000");
+            }
+        }
+    }
+
     /** The statements are those of dbt's view materialization. */
     @Test
     void rebuildsViewsOfOneTableInParallel() throws SQLException {

@@ -47,7 +47,16 @@ final class TableMaintenance {
         try {
             new TableAnalysis(session, queries).analyzeTable(table);
         } catch (SqlException exception) {
-            if (!skipsDroppedTable || exception.getState() != SqlState.UNDEFINED_TABLE) {
+            if (exception.getState() == SqlState.UNDEFINED_COLUMN) {
+                // The query may have failed at its grant, whose catalog can be ahead of the replica.
+                session.synchronizeCatalog();
+                TableDefinition current = session.getCatalogView().getCatalog().findTable(table.id());
+                if (current != null && !current.columns().equals(table.columns())) {
+                    analyzeTable(current, skipsDroppedTable);
+                } else if (current != null || !skipsDroppedTable) {
+                    throw exception;
+                }
+            } else if (!skipsDroppedTable || exception.getState() != SqlState.UNDEFINED_TABLE) {
                 throw exception;
             }
         }
