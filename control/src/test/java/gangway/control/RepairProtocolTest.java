@@ -282,6 +282,56 @@ final class RepairProtocolTest {
     }
 
     @Test
+    void placesATableOnLiveWorkersIfItsGroupHasOnlyRetainedFiles() {
+        startCluster("a", "b");
+        pinSnapshot();
+        fixture.storageWorkers.clear();
+        fixture.advanceTime(10_000);
+        startWorkers("c", "d", "e");
+        coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+
+        createTable(OTHER_TABLE_ID);
+
+        assertReplicaCount(getCatalog(), OTHER_TABLE_ID, 3);
+    }
+
+    @Test
+    void keepsRetainedFilesWhenANewTableMovesTheirGroup() {
+        startCluster("a", "b");
+        Catalog snapshot = pinSnapshot();
+        Map<String, StorageWorker> pausedWorkers = Map.copyOf(fixture.storageWorkers);
+        fixture.storageWorkers.clear();
+        fixture.advanceTime(10_000);
+        startWorkers("c", "d", "e");
+        coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+        createTable(OTHER_TABLE_ID);
+        fixture.advanceTime(10_000);
+
+        fixture.storageWorkers.putAll(pausedWorkers);
+        fixture.advanceTime(30_000);
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
+        assertReplicaCount(getCatalog(), OTHER_TABLE_ID, 3);
+    }
+
+    @Test
+    void snapshotReadsAnEmptyDroppedTableAfterItsWorkersWereReplaced() {
+        startCluster("a", "b", "c");
+        Catalog unpinnedVersion = getCatalog();
+        coordinator.commitChange(new CatalogChange.TruncateTable(TABLE_ID));
+        Catalog snapshot = pinSnapshot();
+        coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+
+        replaceAllWorkers();
+        fixture.storageWorkers.keySet().removeAll(Set.of("worker-0", "worker-1", "worker-2"));
+        fixture.advanceTime(10_000);
+
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 1);
+        assertThat(unpinnedVersion.withMembership(getCatalog()).getReadableReplicas(TABLE_ID, 0))
+                .isEmpty();
+    }
+
+    @Test
     void dropsTheLostWorkersOfADroppedTableDespiteASnapshot() {
         startCluster("a", "b");
         pinSnapshot();

@@ -113,10 +113,13 @@ public record Catalog(
     public Catalog withMembership(Catalog current) {
         PMap<Long, PlacementGroup> placedGroups = PersistentMaps.toSortedMap(groups);
         for (PlacementGroup group : groups.values()) {
+            PlacementGroup currentGroup = current.groups.get(group.id());
             placedGroups = placedGroups.plus(
                     group.id(),
                     group.withShards(
-                            current.groups.getOrDefault(group.id(), group).shards()));
+                            currentGroup == null
+                                    ? InitialPlacement.placeRemovedGroup(current, group, version)
+                                    : currentGroup.shards()));
         }
         return new Catalog(
                 version,

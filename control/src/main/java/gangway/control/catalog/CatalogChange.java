@@ -95,7 +95,7 @@ public sealed interface CatalogChange {
     /**
      * Creates a table; see {@link Catalog#planTableCreation}.
      *
-     * @param workersByShard the placement of the group {@code groupId}, if it does not exist at the commit
+     * @param workersByShard the placement of the group {@code groupId}, if it has no other table at the commit
      * @param omitsDrainedWorkers whether workers that were drained since get no replica; false only in logs up to 0.4.0
      */
     record CreateTable(

@@ -33,31 +33,20 @@ final class GroupsDraft {
         return requireNonNull(groups.get(groupId), "groupId");
     }
 
-    /** Counts a new table in its group, and creates the group if this is its first table. */
+    /** Counts a new table in its group, and creates or moves the group if this is its only table. */
     void addTable(CatalogChange.CreateTable create, List<Worker> workers, long catalogVersion) {
         TableDefinition table = create.definition();
         PlacementGroup group = groups.get(create.groupId());
         if (group == null) {
-            List<ShardPlacement> shards = new ArrayList<>();
-            for (int[] workerIndexes : create.workersByShard()) {
-                List<Assignment> assignments = new ArrayList<>();
-                for (int workerIndex : workerIndexes) {
-                    Worker worker = workers.get(workerIndex);
-                    if (create.omitsDrainedWorkers()
-                            ? worker.acceptsReplicas()
-                            : worker.membership() != Worker.Membership.DROPPED) {
-                        assignments.add(Assignment.createComplete(workerIndex, catalogVersion));
-                    }
-                }
-                if (assignments.isEmpty()) {
-                    throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "the workers of shard %s of table %s were drained or dropped concurrently"
-                                    .formatted(shards.size(), table.name()));
-                }
-                shards.add(new ShardPlacement(assignments));
+            group = new PlacementGroup(create.groupId(), 0, createShards(create, workers, catalogVersion));
+        } else if (group.tableCount() == 0 && !group.isReplicated()) {
+            List<ShardPlacement> planned = createShards(create, workers, catalogVersion);
+            for (int shard = 0; shard < planned.size(); shard++) {
+                List<Integer> workerIndexes = planned.get(shard).getAssignedWorkers();
+                // The new replicas lack the retained files, but not the writes of this commit.
+                mapShard(group.id(), shard, placement -> placement.assignWorkers(workerIndexes, catalogVersion - 1));
             }
-            group = new PlacementGroup(create.groupId(), 0, List.copyOf(shards));
+            group = getGroup(group.id());
         }
         checkArgument(
                 group.shards().size() == table.getShardCount(),
@@ -118,6 +107,30 @@ final class GroupsDraft {
             groups.put(groupId, group.withShards(Collections.unmodifiableList(shards)));
         }
         shards.set(shard, function.apply(shards.get(shard)));
+    }
+
+    private static List<ShardPlacement> createShards(
+            CatalogChange.CreateTable create, List<Worker> workers, long catalogVersion) {
+        List<ShardPlacement> shards = new ArrayList<>();
+        for (int[] workerIndexes : create.workersByShard()) {
+            List<Assignment> assignments = new ArrayList<>();
+            for (int workerIndex : workerIndexes) {
+                Worker worker = workers.get(workerIndex);
+                if (create.omitsDrainedWorkers()
+                        ? worker.acceptsReplicas()
+                        : worker.membership() != Worker.Membership.DROPPED) {
+                    assignments.add(Assignment.createComplete(workerIndex, catalogVersion));
+                }
+            }
+            if (assignments.isEmpty()) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "the workers of shard %s of table %s were drained or dropped concurrently"
+                                .formatted(shards.size(), create.definition().name()));
+            }
+            shards.add(new ShardPlacement(assignments));
+        }
+        return List.copyOf(shards);
     }
 
     private void putOrRemoveGroup(PlacementGroup group) {

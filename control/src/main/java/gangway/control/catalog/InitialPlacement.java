@@ -2,12 +2,14 @@ package gangway.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -27,9 +30,7 @@ final class InitialPlacement {
     private InitialPlacement() {}
 
     static CatalogChange.CreateTable planCreation(Catalog catalog, TableDefinition table, String owner) {
-        List<Worker> candidates = catalog.workers().stream()
-                .filter(worker -> worker.isAlive() && worker.isActive())
-                .toList();
+        List<Worker> candidates = listCandidates(catalog);
         if (candidates.isEmpty()) {
             throw new SqlException(
                     SqlState.IO_ERROR,
@@ -45,7 +46,7 @@ final class InitialPlacement {
         List<List<Integer>> workersByShard;
         if (table.isReplicated()) {
             workersByShard = List.of(listMembers(catalog.workers()));
-        } else if (group != null) {
+        } else if (group != null && (group.tableCount() > 0 || !hasDeadWorker(catalog, group))) {
             workersByShard = Lists.transform(group.shards(), ShardPlacement::getAssignedWorkers);
         } else {
             workersByShard = assignShards(table.getShardCount(), variant, interleaveHosts(candidates));
@@ -64,6 +65,41 @@ final class InitialPlacement {
                 .filter(Worker::acceptsReplicas)
                 .map(Worker::index)
                 .toList();
+    }
+
+    /**
+     * Returns the shards of a group that {@code current} no longer has, for a snapshot at {@code snapshotVersion}. A shard whose
+     * workers accept no tasks gets empty replicas, which can serve only the tables that have no file in it.
+     */
+    static List<ShardPlacement> placeRemovedGroup(Catalog current, PlacementGroup group, long snapshotVersion) {
+        List<ShardPlacement> shards = new ArrayList<>(group.shards());
+        List<Worker> candidates = listCandidates(current);
+        Supplier<List<List<Integer>>> workersByShard = Suppliers.memoize(() -> group.isReplicated()
+                ? List.of(listMembers(current.workers()))
+                : assignShards(shards.size(), /* variant= */ 0, interleaveHosts(candidates)));
+        for (int shard = 0; shard < shards.size() && !candidates.isEmpty(); shard++) {
+            if (shards.get(shard).assignments().stream()
+                    .noneMatch(
+                            replica -> current.getWorker(replica.workerIndex()).acceptsTasks())) {
+                shards.set(
+                        shard,
+                        new ShardPlacement(List.of())
+                                .assignWorkers(workersByShard.get().get(shard), snapshotVersion));
+            }
+        }
+        return shards;
+    }
+
+    private static List<Worker> listCandidates(Catalog catalog) {
+        return catalog.workers().stream()
+                .filter(worker -> worker.isAlive() && worker.isActive())
+                .toList();
+    }
+
+    private static boolean hasDeadWorker(Catalog catalog, PlacementGroup group) {
+        return group.shards().stream()
+                .flatMap(shard -> shard.getAssignedWorkers().stream())
+                .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
     }
 
     /** Returns the workers of each shard. */
