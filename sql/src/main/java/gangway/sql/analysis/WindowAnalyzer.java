@@ -138,6 +138,9 @@ final class WindowAnalyzer {
             return new WindowFrame.Bound(bound.kind(), null);
         }
         Expression offset = expressions.analyzeExpression(bound.offset());
+        if (context.containsSubquery(offset)) {
+            throw SqlException.createUnsupported("a subquery in a frame offset");
+        }
         DataType type = mode == WindowFrame.Mode.RANGE ? getRangeOffsetType(orderBy, offset.type()) : DataType.BIGINT;
         return new WindowFrame.Bound(
                 bound.kind(), ExpressionAnalyzer.coerceConstantArgument(mode.name(), offset, type));
