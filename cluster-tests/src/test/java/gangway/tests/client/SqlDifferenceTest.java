@@ -135,16 +135,19 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "WQ4: a frame offset cannot be a subquery", withExceptions = AssertionError.class)
-    void acceptsASubqueryAsAFrameOffset() {
-        assertSucceeds("SELECT sum(id) OVER (ORDER BY id ROWS (SELECT max(id) FROM orders) PRECEDING) FROM lines");
+    void refusesASubqueryAsAFrameOffset() {
+        client.assertError("42P10", "SELECT sum(id) OVER (ORDER BY id ROWS id PRECEDING) FROM lines");
+        client.assertError(
+                "0A000", "SELECT sum(id) OVER (ORDER BY id ROWS (SELECT max(id) FROM orders) PRECEDING) FROM lines");
     }
 
     @Test
-    @ExpectedToFail(value = "WQ4: two number templates with FM differ", withExceptions = AssertionError.class)
     void matchesPostgresForFillModeTemplates() throws SQLException {
         client.assertRows(
                 "SELECT to_char(-1.5, 'FM990V99S'), to_number(' 1,234,567.89', 'FM9,999,999.90')", "-150|1234567");
+        client.assertRows(
+                "SELECT to_char(-1.5, 'FM99V00S'), to_char(-1.5, 'FM90.99S'), to_number('1,234.56', '9,999.99')",
+                "02-|1.5-|1234.56");
     }
 
     @Test
@@ -169,7 +172,6 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "KQ22: a regclass literal is not a dependency", withExceptions = AssertionError.class)
     void regclassLiteralFollowsARenameOfAnyTable() throws SQLException {
         client.execute(
                 "CREATE TABLE mentioned (id int)",

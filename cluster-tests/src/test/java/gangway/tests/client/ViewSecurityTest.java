@@ -267,6 +267,33 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
+    void regclassDependencyNeedsNoPrivilegeToRead() throws SQLException {
+        client.execute(
+                "CREATE TABLE finance.readable (id int, note text)",
+                "CREATE TABLE finance.unreadable (id int)",
+                "GRANT SELECT ON finance.readable TO sales");
+        try (SqlClient sales = connect(0, "sales")) {
+            sales.execute(
+                    "CREATE VIEW sales.names AS SELECT 'finance.readable'::regclass::text AS name",
+                    "CREATE VIEW sales.unbound AS SELECT 'finance.unreadable'::regclass::text AS name");
+            client.execute(
+                    "DROP TABLE finance.unreadable",
+                    "REVOKE SELECT ON finance.readable FROM sales",
+                    "ALTER TABLE finance.readable DROP COLUMN note",
+                    "ALTER TABLE finance.readable RENAME TO revoked",
+                    "CREATE TABLE finance.readable (id int)");
+
+            sales.assertRows("TABLE sales.names", "finance.revoked");
+            assertThat(sales.queryRows("SELECT pg_get_viewdef('sales.names'::regclass)")
+                            .getFirst())
+                    .contains("'finance.revoked'::regclass");
+            client.assertError("2BP01", "DROP TABLE finance.revoked");
+            sales.execute("CREATE OR REPLACE VIEW sales.unbound AS SELECT 'sales.unbound'::regclass::text AS name");
+            sales.assertRows("SELECT name::regclass = 'sales.unbound'::regclass FROM sales.unbound", "t");
+        }
+    }
+
+    @Test
     void requiresTheSelectPrivilegeToCreateAView() throws SQLException {
         try (SqlClient sales = connect(0, "sales")) {
             sales.assertError("42501", "CREATE VIEW sales.blocker AS SELECT * FROM finance.pay");

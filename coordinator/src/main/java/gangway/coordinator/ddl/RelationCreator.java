@@ -29,6 +29,7 @@ import gangway.sql.analysis.StoredTexts;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,20 +138,27 @@ public final class RelationCreator {
         CatalogView currentView = session.getCatalogView();
         relations.forEach(currentView.getAccess()::requireReadable);
         String sql = StoredTexts.bindQuery(query.sql(), currentView, query.searchPath(), getSessionValues());
-        List<QualifiedName> dependencies =
-                relations.stream().map(Relation::name).toList();
         QualifiedName name = resolveNewName(
                 statement.name(),
                 statement.isTemporary()
-                        || dependencies.stream().map(QualifiedName::schema).anyMatch(CatalogView::isTemporarySchema));
+                        || relations.stream()
+                                .map(relation -> relation.name().schema())
+                                .anyMatch(CatalogView::isTemporarySchema));
         addTemporarySchemaIfNeeded(name);
         List<ColumnDefinition> columns =
                 TableDefinitions.deriveColumns(query.prepared().getColumns(), statement.columnNames(), type -> type);
         List<String> searchPath = query.searchPath().stream()
                 .filter(schema -> schema.equals(name.schema()) || !CatalogView.isTemporarySchema(schema))
                 .toList();
-        List<Map<Integer, String>> columnNames =
-                relations.stream().map(ViewDefinition::getColumnNames).toList();
+        Map<QualifiedName, Map<Integer, String>> columnNamesByDependency = new LinkedHashMap<>();
+        relations.forEach(
+                relation -> columnNamesByDependency.put(relation.name(), ViewDefinition.getColumnNames(relation)));
+        StoredTexts.listRegclassRelations(query.sql(), currentView, query.searchPath()).stream()
+                .filter(relation -> canDependOn(name, relation, currentView))
+                .forEach(relation ->
+                        columnNamesByDependency.putIfAbsent(relation.name(), ViewDefinition.UNREAD_COLUMN_NAMES));
+        List<QualifiedName> dependencies = List.copyOf(columnNamesByDependency.keySet());
+        List<Map<Integer, String>> columnNames = List.copyOf(columnNamesByDependency.values());
         LongFunction<ViewDefinition> definitions =
                 id -> new ViewDefinition(id, name, columns, sql, searchPath, dependencies, dependencies, columnNames);
         if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
@@ -161,6 +169,17 @@ public final class RelationCreator {
             grantDefaultPrivileges(name, definition.id());
         }
         return "CREATE VIEW";
+    }
+
+    /** A literal that names {@code relation} must not form a cycle, outlive a session, or restrict DDL without a privilege. */
+    private boolean canDependOn(QualifiedName viewName, Relation relation, CatalogView currentView) {
+        String schema = relation.name().schema();
+        return (relation instanceof TableDefinition
+                        || (relation instanceof ViewDefinition inner
+                                && !inner.name().equals(viewName)
+                                && !dependsOn(inner, viewName, new HashSet<>())))
+                && (schema.equals(viewName.schema()) || !CatalogView.isTemporarySchema(schema))
+                && currentView.getAccess().hasPrivilege(relation, Privilege.SELECT);
     }
 
     private void replaceView(ViewDefinition oldView, ViewDefinition newView) {

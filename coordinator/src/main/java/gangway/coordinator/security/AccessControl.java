@@ -146,7 +146,7 @@ public record AccessControl(
         }
         AccessControl ownerAccess =
                 new AccessControl(new Identity(owner, 0, owner, false), catalog, snapshotAttributes, isLocalCluster);
-        for (var name : view.dependencies()) {
+        for (var name : view.listReadDependencies()) {
             Relation dependency = catalog.findRelation(name);
             if (dependency != null) {
                 ownerAccess.requirePrivilege(dependency, Privilege.SELECT);

@@ -143,7 +143,7 @@ public final class CatalogView implements RelationResolver {
     /** Returns {@code relations}, and all that the views among them read. */
     public FluentIterable<Relation> expandViews(List<Relation> relations) {
         Traverser<QualifiedName> dependencies = Traverser.forGraph(
-                name -> findRelation(name) instanceof ViewDefinition view ? view.dependencies() : List.of());
+                name -> findRelation(name) instanceof ViewDefinition view ? view.listReadDependencies() : List.of());
         return FluentIterable.from(dependencies.breadthFirst(Lists.transform(relations, Relation::name)))
                 .transform(this::findRelation)
                 .filter(Relation.class);

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param querySql the text of its query, whose leading output columns are {@code columns}
  * @param searchPath the schemas in which the unqualified names of {@code querySql} are resolved
- * @param dependencies the current names of the relations that {@code querySql} reads
+ * @param dependencies the current names of the relations that {@code querySql} reads, or names in a {@code regclass} literal
  * @param originalNames for each of {@code dependencies}, its name when the view was created
  * @param originalColumnNames for each of {@code dependencies}, its column names by id when the view was created; empty
  *     if the view reads the current columns
@@ -26,6 +27,9 @@ public record ViewDefinition(
         List<QualifiedName> originalNames,
         List<Map<Integer, String>> originalColumnNames)
         implements Relation {
+    /** The entry of {@code originalColumnNames} for a dependency that is only named. No column has an empty name. */
+    public static final ImmutableMap<Integer, String> UNREAD_COLUMN_NAMES = ImmutableMap.of(0, "");
+
     public ViewDefinition(
             long id,
             QualifiedName name,
@@ -44,6 +48,15 @@ public record ViewDefinition(
         int index = originalNames.indexOf(
                 isTemporary ? new QualifiedName(name.schema(), originalName.name()) : originalName);
         return index < 0 ? null : dependencies.get(index);
+    }
+
+    /** Returns {@code dependencies} without those that only a {@code regclass} literal names. */
+    public List<QualifiedName> listReadDependencies() {
+        return IntStream.range(0, dependencies.size())
+                .filter(index -> originalColumnNames.isEmpty()
+                        || !originalColumnNames.get(index).equals(UNREAD_COLUMN_NAMES))
+                .mapToObj(dependencies::get)
+                .toList();
     }
 
     public QualifiedName getOriginalName(QualifiedName dependency) {

@@ -15,7 +15,10 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Records what the names and literals of a text resolve to, for {@link StoredTexts}. It is idle until it is started. */
 final class ReferenceRecorder {
@@ -26,6 +29,10 @@ final class ReferenceRecorder {
     /** A {@code *} or {@code t.*} of a select list in the text of {@code view}. */
     record StarExpansion(ViewDefinition view, SqlExpression.Star star, Namespace namespace) {}
 
+    /** A {@code regclass} literal in the text of {@code view}, which is null for a text that is not stored yet. */
+    record RegclassLiteral(@Nullable ViewDefinition view, int position, Relation relation) {}
+
+    private final List<RegclassLiteral> regclassLiterals = new ArrayList<>();
     private final List<StarExpansion> starExpansions = new ArrayList<>();
     private final List<TableRead> tableReads = new ArrayList<>();
     private final Set<List<Expression>> wholeRows = new HashSet<>();
@@ -104,6 +111,21 @@ final class ReferenceRecorder {
         if (isRecording) {
             tableReads.add(read);
         }
+    }
+
+    void recordRegclassLiteral(RegclassLiteral literal) {
+        if (isRecording) {
+            regclassLiterals.add(literal);
+        }
+    }
+
+    /** Returns the relations that the {@code regclass} literals of {@code view} name, by position. */
+    Map<Integer, Relation> getRegclassRelations(@Nullable ViewDefinition view) {
+        Map<Integer, Relation> relations = new TreeMap<>();
+        regclassLiterals.stream()
+                .filter(literal -> Objects.equals(literal.view, view))
+                .forEach(literal -> relations.put(literal.position, literal.relation));
+        return relations;
     }
 
     List<TableRead> getTableReads(ViewDefinition view) {

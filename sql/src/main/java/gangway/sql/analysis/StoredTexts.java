@@ -47,6 +47,14 @@ public final class StoredTexts {
         return texts.replaceSessionLiterals(sql, session);
     }
 
+    /** Returns the relations that the {@code regclass} literals of {@code sql} name. */
+    public static List<Relation> listRegclassRelations(
+            String sql, RelationResolver relations, List<String> searchPath) {
+        StoredTexts texts = new StoredTexts(relations::findRelation);
+        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        return List.copyOf(texts.context.references.getRegclassRelations(null).values());
+    }
+
     /** Validates the default of {@code column}, and returns the column with its literals bound as by {@link #bindQuery}. */
     public static ColumnDefinition bindDefault(ColumnDefinition column, SessionValues session) {
         if (column.defaultSql() == null) {

@@ -124,7 +124,7 @@ final class TableAnalyzer {
     /** Returns {@code cast} with a qualified name if it is a view's {@code 'name'::regclass}, which ignores the reader's path. */
     SqlExpression.TypeCast qualifyRegclassLiteral(SqlExpression.TypeCast cast) {
         ViewDefinition view = scope.view();
-        if (view == null
+        if ((view == null && !context.references.isRecording())
                 || !cast.type().name().equals("regclass")
                 || cast.type().isArray()
                 || !(cast.operand() instanceof SqlExpression.Literal literal)
@@ -134,10 +134,14 @@ final class TableAnalyzer {
         }
         Relation relation = findRelation(
                 SqlParser.parseQualifiedName(literal.text()),
-                writtenName -> Objects.requireNonNullElse(view.findDependency(writtenName), writtenName));
+                writtenName -> view == null
+                        ? writtenName
+                        : Objects.requireNonNullElse(view.findDependency(writtenName), writtenName));
         if (relation == null) {
             return cast;
         }
+        context.references.recordRegclassLiteral(
+                new ReferenceRecorder.RegclassLiteral(view, literal.position(), relation));
         String text = Stream.of(relation.name().schema(), relation.name().name())
                 .map(part -> '"' + part.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining("."));

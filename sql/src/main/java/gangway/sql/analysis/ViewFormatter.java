@@ -55,6 +55,13 @@ final class ViewFormatter {
 
     String formatQuery(ReferenceRecorder references) {
         SqlEditor editor = new SqlEditor(view.querySql());
+        references.getRegclassRelations(view).forEach((position, relation) -> {
+            QualifiedName name = relation.name();
+            if (view.dependencies().contains(name)
+                    && !(view.getOriginalName(name).equals(name) && searchPath.contains(name.schema()))) {
+                editor.replaceString(position, quoter.apply(name.schema()) + "." + quoter.apply(name.name()));
+            }
+        });
         for (ReferenceRecorder.TableRead read : references.getTableReads(view)) {
             QualifiedName name = read.relation().name();
             QualifiedName originalName = view.getOriginalName(name);
