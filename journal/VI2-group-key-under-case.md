@@ -18,8 +18,8 @@ Under `CASE`, a subquery's select list is inlined into the outer expression. Red
 `SubqueryEquivalence` maps an inlined select list back to its subquery, and `SubqueryAnalyzer` skips the parentheses.
 
 That first fix missed a key whose subquery contains another one with a computed select list, which `CASE` inlines inside the
-key's own tree. Not inlining it would remove its protection from errors. In a `SELECT` with `GROUP BY`, such a nested list is
-now always inlined, except in `FROM` and `WHERE`, so the key and its repetition have the same tree.
+key's own tree. Not inlining it would remove its protection from errors. If a key has a subquery ([ZC1](ZC1-inlined-array-under-group-by.md)),
+such a nested list is now always inlined, except in `FROM` and `WHERE`, so the key and its repetition have the same tree.
 
 ## Test
 

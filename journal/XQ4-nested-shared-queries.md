@@ -26,3 +26,8 @@ Three cases of `nested_shared_queries.slt` failed without the fix. A fourth has 
 ## Cost
 
 Such an item is stored once instead of being computed for each reference.
+
+The independent test of this fix found two further costs, which are accepted because the fault was a wrong answer.
+Views that each read the previous one twice, above such an item, reach the limit of 10,000 queries at five layers instead of
+six (ZC2), because sharing an item repeats its analysis. And `CASE` does not guard the errors of a shared item, so the open part
+of [KQ5](KQ5-unguarded-subqueries.md) now includes these items (ZC3).

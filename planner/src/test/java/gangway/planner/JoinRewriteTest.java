@@ -90,6 +90,18 @@ class JoinRewriteTest {
                 .noneMatch(join -> join.keys().isEmpty());
     }
 
+    @Test
+    void joinsOnlyTheElementOfANestedSubquerysArray() {
+        String sql = """
+                SELECT lane_id, (SELECT sum(e.delay * (SELECT (array_agg(ship_day))[1] FROM shipments)) FROM events e WHERE e.trip_id = s.lane_id)
+                FROM shipments s GROUP BY lane_id""";
+
+        assertThat(findNodes(sql, Join.class))
+                .isNotEmpty()
+                .flatMap(Join::getOutputTypes)
+                .noneMatch(type -> type.elementType() != null);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -169,7 +169,9 @@ final class ColumnMatching {
     }
 
     private static String getUnitSymbols(String name) {
-        return NON_UNIT_CHARACTER.matcher(name).replaceAll("");
+        return NON_UNIT_CHARACTER
+                .matcher(name.replace(">=", "≥").replace("<=", "≤"))
+                .replaceAll("");
     }
 
     private static String removeSeparators(String name) {

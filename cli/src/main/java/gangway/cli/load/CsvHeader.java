@@ -13,7 +13,7 @@ final class CsvHeader {
 
     private CsvHeader() {}
 
-    static Line findHeader(Path path, List<Line> sample) throws LoadException {
+    static Line findHeader(Path path, List<Line> sample, String nullText) throws LoadException {
         long width = findTableWidth(sample);
         List<Line> candidates = sample.stream()
                 .filter(line -> !isLabel(line) && (line.countValues() * 2 > width || fillsWidth(line, width)))
@@ -42,7 +42,7 @@ final class CsvHeader {
                     && (startsTypedColumn(sample, index) || followsPreamble(sample, index))) {
                 throw createAmbiguityError(path, header, line);
             }
-            if (isUnitRow(sample, index)) {
+            if (isUnitRow(sample, index, nullText)) {
                 throw new LoadException(
                         "%s, line %s: %s looks like a row of units; remove it, or pass --header-line %s if it is data"
                                 .formatted(
@@ -118,10 +118,14 @@ final class CsvHeader {
         return hasOnlyNames(sample.get(lineIndex)) && countNamesOfTypedColumns(sample, lineIndex) > 0;
     }
 
-    /** Returns whether a line of names has an empty first field, and all of its values are above columns without any text. */
-    private static boolean isUnitRow(List<Line> sample, int lineIndex) {
+    /** Returns whether all values of a line of names are words above columns without any text. */
+    private static boolean isUnitRow(List<Line> sample, int lineIndex, String nullText) {
         Line line = sample.get(lineIndex);
-        return line.fields().getFirst().isBlank()
+        return line.fields().stream()
+                        .map(String::strip)
+                        .filter(field -> !field.isEmpty())
+                        .noneMatch(field -> field.equals(nullText)
+                                || ColumnProfile.NON_FINITE.matcher(field).matches())
                 && line.countValues() > 0
                 && countNamesOfTypedColumns(sample, lineIndex) == line.countValues();
     }

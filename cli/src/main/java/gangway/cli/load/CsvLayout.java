@@ -37,7 +37,7 @@ record CsvLayout(char delimiter, Line firstRow, List<Line> titles) {
         }
         Line firstRow = options.hasNoHeader || options.headerLine != null
                 ? sample.getFirst()
-                : CsvHeader.findHeader(path, sample);
+                : CsvHeader.findHeader(path, sample, options.nullText);
         return new CsvLayout(delimiter, firstRow, List.copyOf(sample.subList(0, sample.indexOf(firstRow))));
     }
 

@@ -98,6 +98,8 @@ class SourceFileTest {
             id,price~1,12€50~2,3€ => => id bigint, price text / 1|12€50 / 2|3€
             lat,n~48.8566,"1 234,567" => => lat numeric(38,4), n numeric(38,3) / 48.8566|1234.567
             a;b;c~1'234'567.5;12,34,567.5;1 234 567,5 => => a numeric(38,1), b numeric(38,1), c numeric(38,1) / 1234567.5|1234567.5|1234567.5
+            id,name,n~,,-~1,Oak,5 => --null=- => id bigint, name text, n bigint / \\N|\\N|\\N / 1|Oak|5
+            id,name,n~,,NaN~1,Oak,5 => => id bigint, name text, n double precision / \\N|\\N|NaN / 1|Oak|5
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
@@ -142,6 +144,7 @@ class SourceFileTest {
             name,n~Elm,10~Oak,20~Balance,30 => line 4: "Balance 30" looks like a summary row
             item,city,weight,price~,,kg,EUR~bolt,Rome,1.5,2.50 => line 2: "kg EUR" looks like a row of units
             id,day,weight,note~,,[kg],~1,2024-01-31,1.5,x => line 2: "[kg]" looks like a row of units
+            weight,city,item,price~kg,,,EUR~1.5,Rome,bolt,2.50 => line 2: "kg   EUR" looks like a row of units
             code,city~----,----~A,Berlin => line 2: "---- ----" looks like a rule line
             a,b~1,"x" "y" => line 2: text follows the closing quote
             Freight report~~customer~Acme~Elm => the header could be line 1 or line 3
@@ -311,6 +314,8 @@ class SourceFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             Amount ($)        | Amount (€)        | Amount ($),Amount (€)
             <30 days          | >30 days          | <30 days,>30 days
+            >30 days          | >=30 days         | >30 days,>=30 days
+            ≥30 days          | >=30 days         | 30_days
             Net Amount $      | NetAmount €       | Net Amount $,NetAmount €
             Amount %          | Amount $,Amount % | Amount %,Amount $
             Amount $,Amount % | amount (%)        | Amount $,Amount %

@@ -71,7 +71,10 @@ public final class NumericPowers {
             return BigDecimal.valueOf(exponent.signum() == 0 ? 1 : 0)
                     .setScale(isIntegral ? chooseScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
         }
-        double magnitude = exponent.doubleValue() * estimateLog10(base.abs());
+        // Beyond the range of a double, only a base near 1 has a result, and its logarithm is its distance from 1.
+        double magnitude = Double.isInfinite(exponent.doubleValue())
+                ? exponent.multiply(base.abs().subtract(BigDecimal.ONE)).doubleValue() / LN_10
+                : exponent.doubleValue() * estimateLog10(base.abs());
         // As in PostgreSQL, any other exponent has the range of exp.
         boolean isInt32 = isIntegral
                 && exponent.doubleValue() >= Integer.MIN_VALUE
@@ -142,11 +145,17 @@ public final class NumericPowers {
         }
         int scale = chooseScale((int) magnitude, operands);
         BigDecimal result = estimate.roundIfCertain(scale);
-        return result != null
-                ? result
-                : computation
-                        .apply(new MathContext(Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS))
-                        .setScale(scale, RoundingMode.HALF_UP);
+        if (result != null) {
+            return result;
+        }
+        int digitCount = Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS;
+        BigDecimal approximation = computation.apply(new MathContext(digitCount));
+        boolean isTie = approximation
+                        .setScale(scale, RoundingMode.HALF_UP)
+                        .compareTo(approximation.setScale(scale, RoundingMode.HALF_DOWN))
+                != 0;
+        return (isTie ? computation.apply(new MathContext(2 * digitCount)) : approximation)
+                .setScale(scale, RoundingMode.HALF_UP);
     }
 
     private static int chooseScale(int magnitude, BigDecimal... operands) {

@@ -34,6 +34,7 @@ final class DeferredCalls {
     boolean isSelectListComplete;
 
     boolean hasGroupBy;
+    boolean hasSubqueryKey;
 
     DeferredCalls(Map<String, WindowSpecification> namedWindows) {
         this.namedWindows = namedWindows;

@@ -1,5 +1,7 @@
 package gangway.sql.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
@@ -51,11 +53,13 @@ final class SelectAnalyzer {
     static AnalyzedQuery analyzeSelect(
             AnalysisContext context, QueryBody.Select select, List<SortItem> orderBy, Scope outerScope) {
         FromAnalyzer.Source source = new FromAnalyzer(context, outerScope).analyzeFromList(select.from());
-        return new SelectAnalyzer(context, select, source, outerScope).analyzeClauses(orderBy);
+        return new SelectAnalyzer(context, select, source, outerScope)
+                .analyzeClauses(orderBy, /* hasSubqueryKey= */ false);
     }
 
-    private AnalyzedQuery analyzeClauses(List<SortItem> orderBy) {
+    private AnalyzedQuery analyzeClauses(List<SortItem> orderBy, boolean hasSubqueryKey) {
         scope.calls().hasGroupBy = !select.groupBy().isEmpty();
+        scope.calls().hasSubqueryKey = hasSubqueryKey;
         SelectList analyzedList = analyzeSelectList();
         scope.calls().isSelectListComplete = true;
         builder.addFilter(createAnalyzer(Clause.WHERE).analyzeCondition("WHERE", select.where()));
@@ -66,6 +70,11 @@ final class SelectAnalyzer {
                 GroupKeyResolver.hasOneSet(select) ? analyzedList : analyzedList.resolveSortedLiterals(orderBy),
                 itemValues);
         List<Set<Expression>> sets = keyResolver.resolveSets(select);
+        if (!hasSubqueryKey && Iterables.any(Iterables.concat(sets), context::containsSubquery)) {
+            // The select list depends on this, but a key can name one of its items.
+            return new SelectAnalyzer(context, select, source, requireNonNull(scope.parent()))
+                    .analyzeClauses(orderBy, /* hasSubqueryKey= */ true);
+        }
         SelectList selectList = keyResolver.getSelectList();
         List<Expression> knownValues = new ArrayList<>(Field.getValues(selectList.fields()));
         UnaryOperator<Expression> matcher = value -> context.equivalence.findEquivalent(value, knownValues);

@@ -106,7 +106,7 @@ final class SubqueryAnalyzer {
             return context.analyzeNested(() -> analyzeQuery(inner));
         }
         int outerDepth = context.keySubqueryDepth;
-        if (scope.calls().hasGroupBy && scope.clause() != Clause.WHERE) {
+        if (scope.calls().hasSubqueryKey && scope.clause() != Clause.WHERE) {
             context.keySubqueryDepth++;
         }
         AnalyzedQuery result = new QueryAnalyzer(context).analyzeTypedQuery(query, scope);
