@@ -18,7 +18,7 @@ It calls `prepareToEvaluate`, as filters, projections, joins and set-returning c
 
 ## Test
 
-The last case of `nested_shared_queries.slt` failed without the fix.
+A case of `nested_shared_queries.slt` failed without the fix.
 
 ## Cost
 

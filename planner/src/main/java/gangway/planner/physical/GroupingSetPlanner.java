@@ -27,7 +27,9 @@ final class GroupingSetPlanner {
      * measure has a partial step and the same inputs in all copies.
      */
     static @Nullable Subplan planIfApplicable(RelPlanner planner, QueryNode input, Aggregation aggregation) {
-        if (!(input instanceof QueryNode.Expand expand) || !aggregation.hasPartialStep()) {
+        if (!(input instanceof QueryNode.Expand expand)
+                || !aggregation.hasPartialStep()
+                || QueryNodes.isVolatile(expand)) {
             return null;
         }
         List<Aggregation> copies = expand.rows().stream()
