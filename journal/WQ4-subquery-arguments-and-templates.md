@@ -22,15 +22,17 @@ like a correlated subquery, gave 42803 for a column "null". A correlated one is 
 
 A frame offset is a constant of the plan, so a subquery there is a missing feature, and is refused with 0A000.
 
-The templates follow those rules. Of 508 combinations of a value and a template, 153 differed from PostgreSQL 18, and none does now.
+One change made the templates follow those rules, after which none of 508 combinations differed from PostgreSQL 18, instead of 153.
+It was undone, because it silently changed amounts: `to_number('1,234.56', 'FM9,999.99')` became 1234.5, and `to_char(1.5, 'FM99V00')`
+became `02` instead of `150`. PostgreSQL's manual says that every digit after `V` shifts, and describes no loss of digits with `FM`. The
+templates therefore stay as in 0.4.0, and the manual lists the three differences.
 
 ## Test
 
 `SqlDifferenceTest.acceptsASubqueryAsAFraction` failed without the fix, and `subquery_grouping_keys.slt` checks the values.
 `acceptsExistsAndInAsPartsOfAFraction` and `refusesACorrelatedSubqueryAsAFraction` cover the other subqueries.
-`refusesASubqueryAsAFrameOffset` and `matchesPostgresForFillModeTemplates` cover the rest.
+`refusesASubqueryAsAFrameOffset` and `keepsAllDigitsInFillModeTemplates` cover the rest.
 
 ## Cost
 
-Results change: `to_number('1,234.56', 'FM9,999.99')` is 1234.5 instead of 1234.56, and `to_char(1.5, 'FM99V00')` is `02`
-instead of `150`.
+None.

@@ -142,12 +142,12 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    void matchesPostgresForFillModeTemplates() throws SQLException {
+    void keepsAllDigitsInFillModeTemplates() throws SQLException {
         client.assertRows(
-                "SELECT to_char(-1.5, 'FM990V99S'), to_number(' 1,234,567.89', 'FM9,999,999.90')", "-150|1234567");
+                "SELECT to_char(-1.5, 'FM990V99S'), to_number(' 1,234,567.89', 'FM9,999,999.90')", "150-|1234567.89");
         client.assertRows(
                 "SELECT to_char(-1.5, 'FM99V00S'), to_char(-1.5, 'FM90.99S'), to_number('1,234.56', '9,999.99')",
-                "02-|1.5-|1234.56");
+                "150-|1.5-|1234.56");
     }
 
     @Test

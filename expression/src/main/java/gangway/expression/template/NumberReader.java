@@ -35,8 +35,7 @@ public final class NumberReader {
         for (TemplateToken token : template.tokens) {
             switch (token.keyword()) {
                 case "9", "0", ".", "D" -> readDigit();
-                // With FM, PostgreSQL lets a separator consume the position of the next digit.
-                case ",", "G" -> position += isAtAnyOf(",") && !template.hasKeyword("FM") ? 1 : 0;
+                case ",", "G" -> position += isAtAnyOf(",") ? 1 : 0;
                 case "MI" -> readSignOrSkip("-");
                 case "PL" -> readSignOrSkip("+");
                 case "SG" -> readSignOrSkip("+-");

@@ -19,7 +19,7 @@ public final class NumberTemplate {
     final int integerDigitCount;
 
     final int fractionDigitCount;
-    /** The number of {@code 9}s after {@code V}, by which the value is shifted. As in PostgreSQL, a {@code 0} does not count. */
+    /** The number of digits after {@code V}, by which the value is shifted. */
     final int shiftCount;
     /** The index among the integer digits of the first {@code 0}, or {@link #integerDigitCount} if there is none. */
     final int firstZeroIndex;
@@ -28,7 +28,7 @@ public final class NumberTemplate {
     final int requiredFractionDigitCount;
 
     final boolean hasPoint;
-    /** Whether {@code S} follows the digits. As in PostgreSQL, the sign of a shifted value always leads. */
+    /** Whether {@code S} follows the digits. */
     final boolean hasTrailingSign;
 
     private final List<String> keywords;
@@ -46,13 +46,9 @@ public final class NumberTemplate {
         fractionDigitCount = digitCount - integerDigitCount;
         requiredFractionDigitCount =
                 countDigits(keywords.subList(0, keywords.lastIndexOf("0") + 1)) - integerDigitCount;
-        shiftCount = hasKeyword("V")
-                ? Collections.frequency(keywords.subList(keywords.indexOf("V"), keywords.size()), "9")
-                : 0;
-        firstZeroIndex = Math.min(
-                countDigitsBefore("0"),
-                hasKeyword("0") && hasKeyword("V") ? countDigitsBefore("V") : integerDigitCount);
-        hasTrailingSign = hasKeyword("S") && shiftCount == 0 && countDigitsBefore("S") >= integerDigitCount;
+        shiftCount = digitCount - countDigitsBefore("V");
+        firstZeroIndex = Math.min(countDigitsBefore("0"), integerDigitCount);
+        hasTrailingSign = hasKeyword("S") && countDigitsBefore("S") >= integerDigitCount;
         requireSyntax(Collections.frequency(keywords, ".") <= 1, "multiple decimal points");
         requireSyntax(!hasPoint || !hasKeyword("V"), "cannot use \"V\" and decimal point together");
         int signStyleCount = Collections.frequency(keywords, "S")
