@@ -6,9 +6,11 @@ import gangway.control.catalog.FileId;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.ManifestRequest.VerificationState;
 import gangway.control.protocol.StorageManifest;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,10 @@ final class ManifestSchedule {
     private boolean hasMissingFiles;
     private boolean hasReportedFiles;
     private boolean hasFailedCopies;
-    /** Whether a pending table may have a loss that the catalog lacks. The others are pending for the deletion of files. */
-    private boolean hasUncheckedTables;
+    private boolean hasUnrecordedLosses;
+
+    /** The pending tables in which a file was found damaged. The others are pending for the deletion of files. */
+    private final Set<Long> uncheckedTableIds = new HashSet<>();
 
     private VerificationState verificationState = VerificationState.NOT_REQUESTED;
 
@@ -52,7 +56,7 @@ final class ManifestSchedule {
                 hasUnreferencedFiles,
                 hasMissingFiles,
                 strayFiles,
-                /* hasComparedFiles= */ !isComparisonUrgent && !hasUncheckedTables,
+                /* hasComparedFiles= */ !isComparisonUrgent && !hasUnrecordedLosses && uncheckedTableIds.isEmpty(),
                 hasFailedCopies,
                 verificationState);
     }
@@ -68,7 +72,7 @@ final class ManifestSchedule {
 
     void requestTable(long tableId) {
         pendingTableIds.addFirst(tableId);
-        hasUncheckedTables = true;
+        uncheckedTableIds.add(tableId);
     }
 
     /** Returns whether to apply {@code manifest}. An older one could omit a file that has since been reported as stored. */
@@ -81,6 +85,7 @@ final class ManifestSchedule {
         catalogVersion = manifest.catalogVersion();
         hasMissingFiles = !manifest.copies().isEmpty();
         manifest.tables().forEach(table -> pendingTableIds.remove(table.tableId()));
+        uncheckedTableIds.retainAll(pendingTableIds);
         pendingTableIds.addAll(manifest.omittedTableIds());
         return true;
     }
@@ -97,8 +102,7 @@ final class ManifestSchedule {
         hasUnreferencedFiles = result.hasUnreferencedFiles();
         strayFiles = result.strayFiles();
         hasFailedCopies = result.hasFailedCopies();
-        hasUncheckedTables =
-                result.hasUnrecordedLosses() || !manifest.omittedTableIds().isEmpty();
+        hasUnrecordedLosses = result.hasUnrecordedLosses();
         verificationState = result.verificationState();
         boolean hasLostFiles = !result.report().lostFiles().isEmpty()
                 && result.report().copies().isEmpty();
