@@ -1,6 +1,7 @@
 package gangway.sql.analysis;
 
 import com.google.common.collect.Lists;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
@@ -53,7 +54,21 @@ final class SubqueryEquivalence {
 
     private Expression restoreResults(Expression value) {
         ColumnReference result = resultsByInlinedValue.get(value);
-        return result != null ? result : Expressions.mapChildren(value, this::restoreResults);
+        return result != null ? result : Expressions.mapChildren(restoreNullIf(value), this::restoreResults);
+    }
+
+    /** Returns the call for the {@code CASE} that {@code nullif} of a column expands to, because that of an inlined value is a call. */
+    private static Expression restoreNullIf(Expression value) {
+        return value instanceof Expression.Case choice
+                        && choice.branches().size() == 1
+                        && choice.branches().getFirst().result().equals(new Expression.Constant(null, choice.type()))
+                        && WrittenConditions.normalizeConditions(
+                                        choice.branches().getFirst().condition())
+                                instanceof Expression.Comparison equality
+                        && equality.operator() == ComparisonOperator.EQUAL
+                        && equality.left().equals(choice.otherwise())
+                ? new Expression.Call("nullif(any,any)", List.of(equality.left(), equality.right()), choice.type())
+                : value;
     }
 
     private Expression renameColumns(Expression value, Map<ColumnReference, ColumnReference> localColumns) {
@@ -79,7 +94,8 @@ final class SubqueryEquivalence {
     private List<Object> createSignature(ColumnReference result, Subquery subquery) {
         List<QueryNode> nodes = QueryNodes.listNodes(
                 subquery instanceof Subquery.AnyRow any
-                        ? new QueryNode.Extend(any.query(), List.of(new Definition<>(result, any.test())))
+                        ? new QueryNode.Extend(
+                                any.query(), List.of(new Definition<>(result, restoreResults(any.test()))))
                         : ((Subquery.SingleRow) subquery).query());
         Map<ColumnReference, ColumnReference> localColumns = new HashMap<>();
         nodes.stream()
