@@ -460,6 +460,28 @@ final class StorageProtocolTest {
         if (isDropped) {
             coordinator.commitChange(new CatalogChange.DropRelation(1));
         }
+
+        assertRecoveryAfterLossOfEachWorker(recoveryPoint);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "YS6: the files of a state that a manager fetched just before it stopped are not repaired",
+            withExceptions = AssertionError.class)
+    void recoversFromAManagerThatStoppedDuringItsCatchUpAfterEachWorkerWasLost() {
+        createTables(1);
+        fixture.manager.setRecoveryPins(
+                new RecoveryPins(fixture.manager.getState().getStateIndex(), 0, 0));
+        writeTable(1, /* isCompaction= */ true);
+        fixture.advanceTime(30_000);
+        writeTable(1, /* isCompaction= */ true);
+        ClusterSnapshot recoveryPoint = fixture.manager.createSnapshot();
+        writeTable(1, /* isCompaction= */ true);
+
+        assertRecoveryAfterLossOfEachWorker(recoveryPoint);
+    }
+
+    private void assertRecoveryAfterLossOfEachWorker(ClusterSnapshot recoveryPoint) {
         for (int index = 0; index < 3; index++) {
             fixture.storageWorkers.remove("worker-" + index);
             startWorker(index + 3);

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerRestartTransactionTest {
     /** With two workers, a commit needs both. */
@@ -46,6 +47,44 @@ class WorkerRestartTransactionTest {
             startWorker(cluster);
 
             assertCommitRefused(statement);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "YS7: a commit counts a file that was damaged after its fsync",
+            withExceptions = AssertionError.class)
+    void refusesAWriteWhoseFileWasTruncatedWithoutARestart() throws Exception {
+        try (TestCluster cluster = startCluster();
+                Connection connection = cluster.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            openLargeWrite(statement);
+
+            truncateSegments(cluster);
+
+            assertCommitRefused(statement);
+        }
+    }
+
+    @Test
+    void listsAReplicaThatLacksTheRetainedFilesOfADroppedTable() throws Exception {
+        try (TestCluster cluster = startCluster();
+                Connection connection = cluster.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            String shardsSql = "SELECT worker || ' ' || state FROM gangway.shards WHERE table_name IS NULL";
+            cluster.executeSql("CREATE TABLE charges WITH (shards = 1) AS SELECT 1 AS id");
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE charges");
+            cluster.executeSql("DROP TABLE charges");
+            assertThat(cluster.queryRows(shardsSql)).isEmpty();
+
+            cluster.killNode("worker-0");
+            cluster.killNode("worker-1");
+            cluster.deleteNodeData("worker-1");
+            cluster.startNode("worker-1");
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(shardsSql)).containsExactly("worker-1 recovering"));
+
+            cluster.startNode("worker-0");
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(shardsSql)).isEmpty());
         }
     }
 

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,17 @@ public record StoredTable(
 
     /** Returns a lazy view of the tables with ids above {@code tableId}, in ascending order. */
     public static Iterable<StoredTable> listTablesAfter(Catalog catalog, long tableId) {
+        return Iterables.mergeSorted(
+                List.of(
+                        Iterables.transform(
+                                catalog.listTablesAfter(tableId), table -> fromTable(table, catalog.groups())),
+                        listDroppedTablesAfter(catalog, tableId)),
+                Comparator.comparingLong(StoredTable::id));
+    }
+
+    /** Like {@link #listTablesAfter}, for the dropped tables only. */
+    public static Iterable<StoredTable> listDroppedTablesAfter(Catalog catalog, long tableId) {
         List<Iterable<StoredTable>> sources = new ArrayList<>();
-        sources.add(Iterables.transform(catalog.listTablesAfter(tableId), table -> fromTable(table, catalog.groups())));
         for (PlacementGroup group : catalog.groups().values()) {
             Iterable<Long> droppedIds = Iterables.filter(
                     PersistentMaps.toSortedMap(group.retainedWritesByTable())
@@ -61,6 +72,21 @@ public record StoredTable(
             }
         }
         return writes;
+    }
+
+    /** Returns the replicas of {@code shard}, each with the current and retained files that it lacks. */
+    public List<Replica> listReplicas(int shard) {
+        return group.shards().get(shard).assignments().stream()
+                .map(assignment -> new Replica(
+                        assignment.workerIndex(),
+                        assignment.isComplete()
+                                ? Set.of()
+                                : listWrites(shard).stream()
+                                        .filter(write -> !assignment.hasFile(id, write))
+                                        .map(StoredWrite::writeId)
+                                        .collect(Collectors.toSet()),
+                        assignment.isRetiring()))
+                .toList();
     }
 
     private static StoredTable fromTable(Table table, Map<Long, PlacementGroup> groups) {

@@ -8,6 +8,7 @@ import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
+import gangway.control.catalog.StoredTable;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ReadRequest;
@@ -39,8 +40,14 @@ public final class SystemTables {
 
     private record WorkerRow(Worker worker, WorkerStatus status) {}
 
+    /** {@code table} is null for the retained files of a dropped table. */
     private record ShardRow(
-            QualifiedName table, int shardIndex, Shard shard, Replica replica, Worker worker, boolean isReadable) {
+            @Nullable QualifiedName table,
+            int shardIndex,
+            Shard shard,
+            Replica replica,
+            Worker worker,
+            boolean isReadable) {
         String getState() {
             if (!worker.isAlive()) {
                 return "unreachable";
@@ -219,7 +226,10 @@ public final class SystemTables {
 
     private VirtualTable<ShardRow> createShards() {
         return new VirtualTable<ShardRow>(SCHEMA_NAME, "shards", this::listShards)
-                .withColumn("table_name", DataType.TEXT, row -> row.table().name())
+                .withColumn(
+                        "table_name",
+                        DataType.TEXT,
+                        row -> row.table() == null ? null : row.table().name())
                 .withColumn("shard", DataType.INTEGER, ShardRow::shardIndex)
                 .withColumn("worker", DataType.TEXT, row -> row.worker().getName())
                 .withColumn("state", DataType.TEXT, ShardRow::getState)
@@ -227,7 +237,10 @@ public final class SystemTables {
                         "row_count",
                         DataType.BIGINT,
                         row -> row.isReadable() ? row.shard().getRowCount() : null)
-                .withColumn("schema_name", DataType.TEXT, row -> row.table().schema())
+                .withColumn(
+                        "schema_name",
+                        DataType.TEXT,
+                        row -> row.table() == null ? null : row.table().schema())
                 .withColumn(
                         "segment_count",
                         DataType.INTEGER,
@@ -296,8 +309,24 @@ public final class SystemTables {
                 .transform(Table::definition)
                 .filter(table -> matchesSchema.test(table.name().schema())
                         && matchesName.test(table.name().name()))
-                .transformAndConcat(
-                        table -> listReplicas(catalog, table, access.hasPrivilege(table, Privilege.SELECT)));
+                .transformAndConcat(table -> listReplicas(catalog, table, access.hasPrivilege(table, Privilege.SELECT)))
+                .append(listRecoveringReplicasOfDroppedTables(catalog));
+    }
+
+    private static List<ShardRow> listRecoveringReplicasOfDroppedTables(Catalog catalog) {
+        List<ShardRow> rows = new ArrayList<>();
+        for (StoredTable table : StoredTable.listDroppedTablesAfter(catalog, Long.MIN_VALUE)) {
+            for (int shardIndex = 0; shardIndex < table.group().shards().size(); shardIndex++) {
+                Shard shard = new Shard(List.of(), table.listReplicas(shardIndex));
+                for (Replica replica : shard.replicas()) {
+                    Worker worker = catalog.getWorker(replica.workerIndex());
+                    if (worker.isAlive() && !replica.isInSync()) {
+                        rows.add(new ShardRow(null, shardIndex, shard, replica, worker, /* isReadable= */ false));
+                    }
+                }
+            }
+        }
+        return rows;
     }
 
     private static List<ShardRow> listReplicas(Catalog catalog, TableDefinition table, boolean isReadable) {
