@@ -33,7 +33,9 @@ In both, the manager's own log lists it as absent, so `gangway recover` now star
 ## Test
 
 `RecoveryHorizonTest`, `RecoverableLogTest` and `RecoveryLogTest`. The two tests that were expected to fail asked for the files of
-the log's last state. They now ask for those of the state that `RecoverableLog` selects, at each step of the return.
+the log's last state. They now ask for those of the state that `RecoverableLog` selects, at each step of the return. So do the
+random case and that of a catch-up after three hours, which had passed. The independent review found them weaker in that they take the
+expected state from `RecoverableLog`, and stricter in their bound on the states that are kept.
 
 On real processes, a table was rewritten every 10 s while a manager was down for 13 minutes. That manager was stopped as soon as it had
 stored the leader's snapshot. A recovery from it gave the whole table as of its first stop. The previous build gave the 72nd rewrite,

@@ -1,5 +1,6 @@
 package gangway.tests.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -264,6 +265,18 @@ class ViewSecurityTest extends ClientTestBase {
     /** Omits worker numbers, because the choice among replicas is random. */
     private String readPlan(String sql) throws SQLException {
         return String.join("\n", client.queryRows(sql)).replaceAll("worker-\\d+", "worker");
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ22: the literal of an unreadable table stays a name", withExceptions = SQLException.class)
+    void regclassLiteralFollowsARenameOfAnUnreadableTable() throws SQLException {
+        client.execute("CREATE TABLE finance.private_rates (id int)");
+        try (SqlClient sales = connect(0, "sales")) {
+            sales.execute("CREATE VIEW sales.rate_table AS SELECT 'finance.private_rates'::regclass::text AS name");
+            client.execute("ALTER TABLE finance.private_rates RENAME TO old_rates");
+
+            sales.assertRows("TABLE sales.rate_table", "finance.old_rates");
+        }
     }
 
     @Test
