@@ -1,6 +1,7 @@
 package gangway.cli.load;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Range;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -141,15 +142,16 @@ final class CsvFile implements SourceFile {
         List<String> header = foldNames(layout.firstRow().fields());
         RepeatedTitles titles = new RepeatedTitles(path, layout.titles());
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
-            long previousLineNumber = 0;
+            long emptyRowCount = 0;
             long resultRowCount = 0;
             while (records.readRecord()) {
-                boolean followsGap = records.getLineNumber() > previousLineNumber + 1;
-                previousLineNumber = records.getLineNumber();
                 if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
                     continue;
                 }
-                if (followsGap && isSqlPlusFooter(records, resultRowCount)) {
+                emptyRowCount += records.getSkippedRowCount();
+                if (records.getSkippedRowCount() > 0
+                        && isSqlPlusFooter(records, Range.closedOpen(resultRowCount, resultRowCount + emptyRowCount))) {
+                    emptyRowCount = 0;
                     resultRowCount = 0;
                 } else if (repeatsHeader(records, header)) {
                     titles.observeHeader();
@@ -169,10 +171,10 @@ final class CsvFile implements SourceFile {
                 && ROW_COUNT_FOOTER.matcher(records.getField(0)).matches();
     }
 
-    /** A log may have the same text as data, so the footer must state {@code rowCount}, the number of rows above it. */
-    private static boolean isSqlPlusFooter(CsvRecords records, long rowCount) {
+    /** A log may have the same text as data, so the footer must state one of {@code rowCounts}. An empty row may be a NULL. */
+    private static boolean isSqlPlusFooter(CsvRecords records, Range<Long> rowCounts) {
         Matcher footer = SQLPLUS_FOOTER.matcher(records.getField(0).strip());
-        return footer.matches() && !records.hasValueFrom(1) && Long.parseLong(footer.group(1)) == rowCount;
+        return footer.matches() && !records.hasValueFrom(1) && rowCounts.contains(Long.parseLong(footer.group(1)));
     }
 
     /** Returns whether the record is the header of another file that was appended to this one. */

@@ -43,6 +43,7 @@ final class CsvRecords implements AutoCloseable {
     private final byte[] nullText;
     private final byte[] chunk = new byte[CHUNK_BYTES];
     private boolean isInputEnded;
+    private long skippedRowCount;
 
     // The bounds of each value of the current record. An unquoted empty field has equal bounds too.
     private int[] starts = {};
@@ -104,6 +105,7 @@ final class CsvRecords implements AutoCloseable {
 
     /** Advances to the next record, and returns false at the end of the file. */
     boolean readRecord() throws IOException {
+        skippedRowCount = 0;
         try {
             while (true) {
                 while (scanner.scanRecord()) {
@@ -111,6 +113,7 @@ final class CsvRecords implements AutoCloseable {
                         findValueBounds();
                         return true;
                     }
+                    skippedRowCount++;
                 }
                 if (isInputEnded) {
                     return false;
@@ -120,6 +123,11 @@ final class CsvRecords implements AutoCloseable {
         } catch (SqlException | IOException exception) {
             throw new LoadException(getLocation() + ": " + describeError(exception), exception);
         }
+    }
+
+    /** Returns the number of empty rows directly above the record. */
+    long getSkippedRowCount() {
+        return skippedRowCount;
     }
 
     long getLineNumber() {

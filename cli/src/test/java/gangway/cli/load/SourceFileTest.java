@@ -106,6 +106,7 @@ class SourceFileTest {
             id,name~1,a~~(1 rows affected) => => id bigint, name text / 1|a
             id,n~1,a~~1 row selected.~id,n~2,b~~1 row selected. => => id bigint, n text / 1|a / 2|b
             note~a~1 row selected.~~7 rows selected. => => note text / a / 1 row selected. / 7 rows selected.
+            id~1~~3~~3 rows selected. => => id bigint / 1 / 3
             id~1~2~~2 rows selected. => => id bigint / 1 / 2
             id,name~1,a~~1 row selected. => => id bigint, name text / 1|a
             id,name,note~1,a,x~2,b => --pad-rows => id bigint, name text, note text / 1|a|x / 2|b|\\N
@@ -176,6 +177,12 @@ class SourceFileTest {
         assertThatThrownBy(() -> readFile(writeFile(lines.replace('~', '\n')), null))
                 .isInstanceOf(LoadException.class)
                 .hasMessageContainingAll("data.csv", expectedMessage);
+    }
+
+    @Test
+    void keepsAFooterTextAfterARecordOfSeveralLines() throws IOException {
+        assertThat(readFile(writeFile("message\n\"a\nb\"\n1 row selected.\ndone\n"), null))
+                .endsWith(" / 1 row selected. / done");
     }
 
     @Test

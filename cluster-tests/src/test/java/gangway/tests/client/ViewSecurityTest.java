@@ -1,6 +1,5 @@
 package gangway.tests.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view gives another team its own rows, and nothing else. */
 class ViewSecurityTest extends ClientTestBase {
@@ -268,7 +268,9 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "KQ22: the literal of an unreadable table stays a name", withExceptions = SQLException.class)
+    @ExpectedToFail(
+            value = "KQ22: the literal of an unreadable table stays a name",
+            withExceptions = SQLException.class)
     void regclassLiteralFollowsARenameOfAnUnreadableTable() throws SQLException {
         client.execute("CREATE TABLE finance.private_rates (id int)");
         try (SqlClient sales = connect(0, "sales")) {

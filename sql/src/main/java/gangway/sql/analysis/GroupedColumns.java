@@ -77,17 +77,18 @@ record GroupedColumns(
         Expression rewritten = WrittenConditions.mapWrittenChildren(expression, this::replaceKeys);
         // A stored view may spell a key differently. PostgreSQL too reads the key k <= 3 for NOT (k > 3) if k is
         // grouped.
-        boolean allowsOtherSpelling = hasInputColumn(rewritten) || isConditionOnColumns(expression);
+        boolean allowsOtherSpelling = hasInputColumn(rewritten) || isConditionOnColumns(rewritten);
         ColumnReference equivalentKey =
                 allowsOtherSpelling ? normalizedKeys.get(WrittenConditions.normalizeConditions(expression)) : null;
         return equivalentKey != null ? equivalentKey : rewritten;
     }
 
-    /** Returns whether {@code expression} is a negation or comparison that contains no key other than columns. */
-    private boolean isConditionOnColumns(Expression expression) {
-        return (expression instanceof Expression.Not || expression instanceof Expression.Comparison)
-                && !Expressions.containsNode(
-                        expression, node -> !(node instanceof ColumnReference) && keys.containsKey(node));
+    /** Returns whether {@code rewritten} is a negation or comparison that reads no key other than columns. */
+    private boolean isConditionOnColumns(Expression rewritten) {
+        return (rewritten instanceof Expression.Not || rewritten instanceof Expression.Comparison)
+                && keys.entrySet().stream()
+                        .noneMatch(key -> !(key.getKey() instanceof ColumnReference)
+                                && Expressions.containsNode(rewritten, key.getValue()::equals));
     }
 
     private boolean hasInputColumn(Expression expression) {
