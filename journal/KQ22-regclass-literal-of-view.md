@@ -31,3 +31,5 @@ it is stored only if the creator has `SELECT` on the relation. `pg_get_viewdef` 
 
 As in PostgreSQL, dropping the named relation needs `CASCADE`. The literal remains a plain name in a view of an earlier release
 until that is replaced, and if the creator lacks `SELECT`, or the relation is the view itself or depends on it.
+A view cannot be replaced by a query that reads a view whose literal names it (42P19, ZE6), because a backup needs an order of the views.
+`ViewSecurityTest.regclassLiteralFollowsARenameOfAnUnreadableTable` is expected to fail.

@@ -25,3 +25,4 @@ time.
 
 The subqueries of such a query count twice toward the limits of a statement. It still has the slower plan if it also has such an
 array.
+Each level of nested subquery keys doubles the analysis, so 13 levels give 54001 (ZE4).

@@ -56,3 +56,6 @@ view's tables sees no measurements, even if the view removes no rows.
 
 A function of a date in a reader's condition is evaluated again for the rows that the view returns, and the view's joins are
 not reordered with the reader's. A block with an infinite date is not pruned by such a condition.
+
+The independent test of this fix measured that (ZE1), on 6 million orders. With `extract(year FROM day) >= 2016`, a selective join with
+a view took 0.083 s instead of 0.008 s, and in the worst case 0.76 s instead of 0.010 s. `day >= '2016-01-01'` is unaffected.

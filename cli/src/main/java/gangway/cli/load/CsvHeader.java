@@ -126,7 +126,7 @@ final class CsvHeader {
                         .filter(field -> !field.isEmpty())
                         .noneMatch(field -> field.equals(nullText)
                                 || ColumnProfile.NON_FINITE.matcher(field).matches())
-                && line.countValues() > 0
+                && line.fields().stream().skip(1).anyMatch(field -> !field.isBlank())
                 && countNamesOfTypedColumns(sample, lineIndex) == line.countValues();
     }
 

@@ -100,6 +100,7 @@ class SourceFileTest {
             a;b;c~1'234'567.5;12,34,567.5;1 234 567,5 => => a numeric(38,1), b numeric(38,1), c numeric(38,1) / 1234567.5|1234567.5|1234567.5
             id,name,n~,,-~1,Oak,5 => --null=- => id bigint, name text, n bigint / \\N|\\N|\\N / 1|Oak|5
             id,name,n~,,NaN~1,Oak,5 => => id bigint, name text, n double precision / \\N|\\N|NaN / 1|Oak|5
+            id,name,n~A1,,~1,Oak,5 => => id text, name text, n bigint / A1|\\N|\\N / 1|Oak|5
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7

@@ -154,7 +154,11 @@ public final class NumericPowers {
                         .setScale(scale, RoundingMode.HALF_UP)
                         .compareTo(approximation.setScale(scale, RoundingMode.HALF_DOWN))
                 != 0;
-        return (isTie ? computation.apply(new MathContext(2 * digitCount)) : approximation)
+        return (isTie
+                        ? computation
+                                .apply(new MathContext(2 * digitCount + GUARD_DIGITS))
+                                .round(new MathContext(2 * digitCount))
+                        : approximation)
                 .setScale(scale, RoundingMode.HALF_UP);
     }
 

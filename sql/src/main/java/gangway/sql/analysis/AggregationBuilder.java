@@ -1,5 +1,7 @@
 package gangway.sql.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -12,6 +14,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.OrderKey;
@@ -144,6 +147,14 @@ final class AggregationBuilder {
             expandedColumns.add(context.allocator.createColumn(column.type()));
             keys.add(new Definition<>(column, expandedColumns.getLast()));
         }
+        Map<Expression, Expression> keyValues = new LinkedHashMap<>();
+        keyColumns
+                .keySet()
+                .forEach(key -> keyValues.put(
+                        key,
+                        FunctionRegistry.isVolatile(key)
+                                ? prepareOperand(key)
+                                : WrittenConditions.normalizeConditions(key)));
         List<List<Expression>> rows = new ArrayList<>();
         List<List<Expression>> emptySets = new ArrayList<>();
         for (Set<Expression> set : sets) {
@@ -151,7 +162,7 @@ final class AggregationBuilder {
             rows.add(QueryNodes.concatenate(
                     keyColumns.keySet().stream()
                             .map(key -> set.contains(key)
-                                    ? WrittenConditions.normalizeConditions(key)
+                                    ? requireNonNull(keyValues.get(key))
                                     : new Constant(null, key.type()))
                             .toList(),
                     index));
