@@ -174,6 +174,21 @@ final class ConcurrentCatalogChangeTest extends ClientTestBase {
         }
     }
 
+    @Test
+    void analyzesATableWhileItIsReplaced() throws SQLException {
+        try (SqlClient session = connect(0, prefix + "lee");
+                SqlClient replacer = connect(1, prefix + "lee")) {
+            session.execute(expandNames("CREATE TABLE #s.staging (id int)"));
+            for (int count = 0; count < 100; count++) {
+                var replacement = replacer.startStatement(
+                        expandNames("DROP TABLE #s.staging; CREATE TABLE #s.staging (id_" + count + " int)"));
+                var analysis = session.startStatement(expandNames("ANALYZE #s.owned, #s.staging"));
+
+                assertThat(List.of(replacement.join(), analysis.join())).doesNotContain("42703");
+            }
+        }
+    }
+
     /** The statements are those of dbt's view materialization. */
     @Test
     void rebuildsViewsOfOneTableInParallel() throws SQLException {

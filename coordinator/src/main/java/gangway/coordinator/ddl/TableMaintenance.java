@@ -20,6 +20,8 @@ import java.util.List;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
+    private static final int MAX_ANALYSIS_COUNT = 16;
+
     private final SessionState session;
     private final QueryRunner queries;
     private final ControlPlane controlPlane;
@@ -44,20 +46,21 @@ final class TableMaintenance {
     }
 
     private void analyzeTable(TableDefinition table, boolean skipsDroppedTable) {
-        try {
-            new TableAnalysis(session, queries).analyzeTable(table);
-        } catch (SqlException exception) {
-            if (exception.getState() == SqlState.UNDEFINED_COLUMN) {
-                // The query may have failed at its grant, whose catalog can be ahead of the replica.
-                session.synchronizeCatalog();
-                TableDefinition current = session.getCatalogView().getCatalog().findTable(table.id());
-                if (current != null && !current.columns().equals(table.columns())) {
-                    analyzeTable(current, skipsDroppedTable);
-                } else if (current != null || !skipsDroppedTable) {
+        TableDefinition current = table;
+        for (int attempt = 1; current != null; attempt++) {
+            try {
+                new TableAnalysis(session, queries).analyzeTable(current);
+                return;
+            } catch (SqlException exception) {
+                if (skipsDroppedTable && exception.getState() == SqlState.UNDEFINED_TABLE) {
+                    return;
+                }
+                if (exception.getState() != SqlState.UNDEFINED_COLUMN || attempt == MAX_ANALYSIS_COUNT) {
                     throw exception;
                 }
-            } else if (!skipsDroppedTable || exception.getState() != SqlState.UNDEFINED_TABLE) {
-                throw exception;
+                // The query may have failed at its grant, whose catalog can be ahead of the replica.
+                session.synchronizeCatalog();
+                current = session.getCatalogView().getCatalog().findTable(table.id());
             }
         }
     }
