@@ -15,7 +15,7 @@ public interface FileStore {
     /** Returns whether {@code file} is durable, and not known to be damaged. */
     boolean hasFile(FileId file);
 
-    /** Verifies the next of {@code files}, as many as a short time allows, and returns those that are damaged or absent. */
+    /** Verifies the next of {@code files}, as many as a short time allows, and returns those that are damaged. */
     default List<FileId> findDamagedFiles(Iterator<FileId> files) {
         return Streams.stream(files).filter(file -> !hasFile(file)).toList();
     }

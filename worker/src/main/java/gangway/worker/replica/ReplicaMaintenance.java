@@ -67,6 +67,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final StorageReconciler reconciler;
 
     private Iterator<SegmentId> scrubIterator = Collections.emptyIterator();
+    private long reconciliationStartNanos;
 
     /** Each table up to this id has had all of its files at some time since the start. */
     private long completeThroughTableId = Long.MIN_VALUE;
@@ -100,6 +101,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 if (!manifest.copies().isEmpty()) {
                     restoreDirectory();
                 }
+                reconciliationStartNanos = System.nanoTime();
                 verifyFiles(manifest);
                 result = reconciler.reconcileFiles(manifest);
                 deleteDamagedRecordsOnceRepaired(manifest);
@@ -217,11 +219,13 @@ public final class ReplicaMaintenance implements AutoCloseable {
         @Override
         public List<FileId> findDamagedFiles(Iterator<FileId> files) {
             List<FileId> damagedFiles = new ArrayList<>();
-            long deadlineNanos = System.nanoTime() + VERIFICATION_TIME_PER_MANIFEST.toNanos();
+            // It gets as much time as the manifest's deletions took, which would otherwise starve it.
+            long deadlineNanos = System.nanoTime()
+                    + Math.max(VERIFICATION_TIME_PER_MANIFEST.toNanos(), System.nanoTime() - reconciliationStartNanos);
             while (files.hasNext() && System.nanoTime() - deadlineNanos < 0) {
                 FileId file = files.next();
                 verifyFile(toSegmentId(file));
-                if (!hasFile(file)) {
+                if (damagedIds.contains(toSegmentId(file))) {
                     damagedFiles.add(file);
                 }
             }
