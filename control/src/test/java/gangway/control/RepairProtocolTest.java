@@ -1,6 +1,7 @@
 package gangway.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import gangway.columnar.SqlError;
@@ -137,7 +138,7 @@ final class RepairProtocolTest {
         drainWorker(0, 30_000);
 
         assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINING);
-        coordinator.commitChange(new CatalogChange.DropWorker("worker-0", true));
+        coordinator.commitChange(new CatalogChange.DropWorker("worker-0"));
         assertThat(getLastError()).isNull();
         assertReplicaCount(getCatalog(), TABLE_ID, 3);
     }
@@ -293,6 +294,36 @@ final class RepairProtocolTest {
         createTable(OTHER_TABLE_ID);
 
         assertReplicaCount(getCatalog(), OTHER_TABLE_ID, 3);
+    }
+
+    @Test
+    void writesARecreatedTableAfterTheLossOfOneOfTwoHosts() {
+        startCluster("a", "a", "a", "b", "b", "b");
+        Catalog snapshot = pinSnapshot();
+        fixture.storageWorkers.keySet().removeAll(Set.of("worker-3", "worker-4", "worker-5"));
+        fixture.advanceTime(10_000);
+        coordinator.commitChange(new CatalogChange.DropRelation(TABLE_ID));
+
+        createTable(OTHER_TABLE_ID);
+        fixture.advanceTime(10_000);
+
+        assertReplicaCount(getCatalog(), OTHER_TABLE_ID, 3);
+        assertReplicaCount(snapshot.withMembership(getCatalog()), TABLE_ID, 3);
+    }
+
+    @Test
+    void requiresADrainOfOneOfTwoLiveWorkersBesideADeadOne() {
+        startCluster("a", "a", "a", "a");
+        fixture.storageWorkers.remove("worker-3");
+        fixture.advanceTime(90_000);
+        Catalog catalog = getCatalog().applyChanges(List.of(new CatalogChange.DropWorker("worker-0", true, true)));
+
+        assertThatThrownBy(() -> catalog.applyChanges(List.of(new CatalogChange.DropWorker("worker-1", true, true))))
+                .hasMessageContaining("has not verified its files");
+        assertThat(catalog.applyChanges(List.of(new CatalogChange.DropWorker("worker-3", true, true)))
+                        .getWorker(3)
+                        .membership())
+                .isEqualTo(Worker.Membership.DROPPED);
     }
 
     @Test

@@ -243,10 +243,11 @@ public sealed interface CatalogChange {
      * Removes a worker, if each of its shards has a complete replica elsewhere.
      *
      * @param ignoresLostFiles whether that replica may lack files that this worker lacks too; false only in logs of 0.3.0
+     * @param protectsLastWorker whether one of two live, active workers needs a drain, which verifies the other's checksums
      */
-    record DropWorker(String name, boolean ignoresLostFiles) implements MembershipChange {
+    record DropWorker(String name, boolean ignoresLostFiles, boolean protectsLastWorker) implements MembershipChange {
         public DropWorker(String name) {
-            this(name, true);
+            this(name, true, false);
         }
     }
 }

@@ -44,7 +44,11 @@ final class GroupsDraft {
             for (int shard = 0; shard < planned.size(); shard++) {
                 List<Integer> workerIndexes = planned.get(shard).getAssignedWorkers();
                 // The new replicas lack the retained files, but not the writes of this commit.
-                mapShard(group.id(), shard, placement -> placement.assignWorkers(workerIndexes, catalogVersion - 1));
+                mapShard(
+                        group.id(),
+                        shard,
+                        placement -> removeDeadReplicas(placement, workers)
+                                .assignWorkers(workerIndexes, catalogVersion - 1));
             }
             group = getGroup(group.id());
         }
@@ -107,6 +111,16 @@ final class GroupsDraft {
             groups.put(groupId, group.withShards(Collections.unmodifiableList(shards)));
         }
         shards.set(shard, function.apply(shards.get(shard)));
+    }
+
+    /** A dead replica would count in the durability rule of a new table, so it stays only if no live one has all retained files. */
+    private static ShardPlacement removeDeadReplicas(ShardPlacement placement, List<Worker> workers) {
+        List<Assignment> liveReplicas = placement.assignments().stream()
+                .filter(replica -> workers.get(replica.workerIndex()).isAlive())
+                .toList();
+        return liveReplicas.stream().anyMatch(replica -> replica.isComplete() && !replica.isRetiring())
+                ? new ShardPlacement(liveReplicas)
+                : placement;
     }
 
     private static List<ShardPlacement> createShards(

@@ -72,11 +72,14 @@ final class MembershipEditor {
                 checkActiveWorkerRemains(name);
             }
             case CatalogChange.CompleteDrain drain -> completeDrain(drain);
-            case CatalogChange.DropWorker(String name, boolean ignoresLostFiles) -> {
+            case CatalogChange.DropWorker(String name, boolean ignoresLostFiles, boolean protectsLastWorker) -> {
                 Worker worker = requireWorker(name);
                 new ReplicaRemoval(draft, worker, ignoresLostFiles).removeReplicas();
                 updateWorker(worker, false, Worker.Membership.DROPPED);
                 checkActiveWorkerRemains(name);
+                if (protectsLastWorker && worker.isActive() && worker.isAlive()) {
+                    checkSecondCopyRemains(name);
+                }
             }
         }
     }
@@ -232,6 +235,20 @@ final class MembershipEditor {
                 isAlive,
                 membership,
                 worker.durableSinceIndex()));
+    }
+
+    private void checkSecondCopyRemains(String droppedName) {
+        if (streamMembers()
+                                .filter(worker -> worker.isActive() && worker.isAlive())
+                                .count()
+                        == 1
+                && !draft.tables.asMap().isEmpty()) {
+            throw new SqlException(
+                    SqlState.OBJECT_IN_USE,
+                    "cannot drop worker \"%s\" because the only other live worker has not verified its files"
+                            .formatted(droppedName),
+                    "Drain it first with ALTER NODE ... DRAIN.");
+        }
     }
 
     private void checkActiveWorkerRemains(String removedName) {

@@ -19,7 +19,8 @@ final class FileChecks {
 
     /** Returns whether a drain leaves the worker with the only copies, whose checksums it must then verify. */
     static boolean requiresVerification(Catalog catalog, int workerIndex) {
-        return catalog.workers().stream().allMatch(worker -> worker.isActive() == (worker.index() == workerIndex))
+        return catalog.workers().stream()
+                        .allMatch(worker -> (worker.isActive() && worker.isAlive()) == (worker.index() == workerIndex))
                 && catalog.workers().stream().anyMatch(worker -> worker.membership() == Worker.Membership.DRAINING);
     }
 

@@ -126,30 +126,15 @@ public final class AdministrationStatements {
                         "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost.");
             }
         }
-        checkDrainIsOptional(name);
         if (session.getTransaction().getCatalog().workers().stream()
                 .noneMatch(
                         worker -> worker.getName().equals(name) && worker.membership() == Worker.Membership.DRAINED)) {
             awaitFileChecks(name);
         }
-        return applyChanges("DROP NODE", List.of(new CatalogChange.DropWorker(name)));
-    }
-
-    /** Only a drain makes the last worker verify its checksums while the other copies still exist. */
-    private void checkDrainIsOptional(String droppedName) {
-        Catalog catalog = session.getTransaction().getCatalog();
-        List<Worker> activeWorkers =
-                catalog.workers().stream().filter(Worker::isActive).toList();
-        if (activeWorkers.size() == 2
-                && activeWorkers.stream().allMatch(Worker::isAlive)
-                && activeWorkers.stream().anyMatch(worker -> worker.getName().equals(droppedName))
-                && !catalog.tables().isEmpty()) {
-            throw new SqlException(
-                    SqlState.OBJECT_IN_USE,
-                    "cannot drop worker \"%s\" because the only other active worker has not verified its files"
-                            .formatted(droppedName),
-                    "Drain it first with ALTER NODE ... DRAIN.");
-        }
+        return applyChanges(
+                "DROP NODE",
+                List.of(new CatalogChange.DropWorker(
+                        name, /* ignoresLostFiles= */ true, /* protectsLastWorker= */ true)));
     }
 
     /** The commit judges the other replicas by the catalog, which shows a worker's losses only after its check. */
