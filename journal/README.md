@@ -110,6 +110,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Check the promises on real processes](fault-harness.md)
 - [Audit of the promises](promise-audit.md)
 - [Compare the storage layout and the operators with PostgreSQL](large-table-comparison.md)
+- [Stricter comparisons with PostgreSQL](stricter-comparisons.md)
 - [Review of the control plane](review-control.md)
 - [Review of the planner and the expression module](review-sql.md)
 - [Review of the engine, the physical planner and the kernels](review-engine.md)
@@ -125,15 +126,15 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
-- [D17: A manager can refuse its directory in an upgrade from 0.3.0 (open)](D17-snapshot-with-unlogged-grants.md)
+- [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
 - [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
-- [KC2: Concurrent DISTINCTs of long strings exhausted a heap (open, not reproduced)](KC2-distinct-of-long-strings.md)
-- [KC3: A call on one huge value cannot be canceled (partly open)](KC3-call-without-checkpoint.md)
+- [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)
+- [KC3: A call on one huge value could not be canceled](KC3-call-without-checkpoint.md)
 - [KC4: A released grant in a long call delays every team on its worker (open)](KC4-fence-waits-for-long-call.md)
 - [KC5: a manager that restarts while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
 - [KC7: Messages in transport queues counted against no team](KC7-uncounted-transport-queues.md)
-- [KC9: Calls without checkpoints can stall another team (open)](KC9-long-calls-hold-all-carriers.md)
+- [KC9: Calls without checkpoints could stall another team](KC9-long-calls-hold-all-carriers.md)
 - [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)
 - [KC12: files and directories that a power failure could remove](KC12-missing-synchronizations.md)
 - [KC16: replaced files stay while a manager is down or a snapshot is open](KC16-replaced-files-fill-disks.md)
@@ -141,7 +142,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KC18: 275 queries failed at once in the close in which the leader lost power](KC18-failures-at-leader-power-loss.md)
 - [KC19: false alarms delay the verdicts on unreachable workers](KC19-false-alarms-delay-verdicts.md)
 - [KC20: a coordinator's heap had not leveled off after 30 minutes](KC20-coordinator-heap-growth.md)
-- [KC21: A write held a file for each shard, and its deletions are not counted (partly open)](KC21-open-files-and-deletion-bitmaps.md)
+- [KC21: A write held a file for each shard, and deletion bitmaps filled the heap](KC21-open-files-and-deletion-bitmaps.md)
 - [KC22: Finished queries deviate from the weighted share (not a bug)](KC22-finished-queries-by-weight.md)
 - [KC23: A flood raises the p99 of other teams (not a bug)](KC23-shared-collection-pauses.md)
 - [KC24: A requeued query can wait for the holder of the space priority (not a bug)](KC24-wait-for-space-priority.md)
@@ -169,7 +170,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KQ19: CREATE TABLE AS can choose other type modifiers than PostgreSQL](KQ19-create-table-as-modifiers.md)
 - [KQ20: Two deliberate differences were missing from the manual](KQ20-unlisted-definition-differences.md)
 - [KQ21: Equal window and set-returning calls shared their volatile arguments](KQ21-merged-volatile-calls.md)
-- [KQ22: A view's regclass literal was resolved for each reader (partly open)](KQ22-regclass-literal-of-view.md)
+- [KQ22: A view's regclass literal was resolved for each reader](KQ22-regclass-literal-of-view.md)
 - [KS2: a forced recovery from a manager that was down for over 24 hours lacked files](KS2-recovery-from-long-absent-manager.md)
 - [KS4: a file that no replica has stopped the repair of healthy tables](KS4-lost-file-stops-repair.md)
 - [KS6: A full restore exceeded the limit of a commit record](KS6-restore-exceeds-commit-limit.md)
@@ -234,7 +235,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [TS10: managers from old copies of their disks served the old state](TS10-manager-from-old-copy.md)
 - [TS11: a lone manager lost the damaged end of its log without a message](TS11-damaged-log-tail.md)
 - [TS12: a leader that no worker could reach marked all of them dead](TS12-leader-cut-from-workers.md)
-- [TS13: files that only a snapshot needs are not repaired or moved (open)](TS13-snapshot-files-not-copied.md)
+- [TS13: files that only a snapshot needs were not repaired or moved](TS13-snapshot-files-not-copied.md)
 - [TW1: VACUUM returned while an erased row was still stored](TW1-vacuum-and-queued-merge.md)
 - [TW2: TRUNCATE after a split read discarded a confirmed write](TW2-split-read-version.md)
 - [TW3: an idle transaction stopped a drain without limit](TW3-idle-write-stops-drain.md)
@@ -293,7 +294,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [VD10: an identifier that a spreadsheet had rounded loaded as an integer](VD10-rounded-identifier-loads.md)
 - [VD11: a damaged Parquet footer lost the last column](VD11-damaged-footer-loses-column.md)
 - [VE1: a stopping worker did not wait for a write of the last second](VE1-stop-misses-recent-write.md)
-- [VE2: a planned restart failed a write that began during the stop (partly open)](VE2-write-during-worker-stop.md)
+- [VE2: a planned restart failed a write that began during the stop](VE2-write-during-worker-stop.md)
 - [VE4: The rows of a restore stayed after its coordinator was lost](VE4-lost-restore-keeps-rows.md)
 - [VE5: In a view, `*` included the system columns of a catalog table](VE5-view-star-includes-system-column.md)
 - [VE6: A log record that was damaged at a worker's start was never erased](VE6-damaged-record-never-erased.md)
@@ -311,7 +312,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [VH1: DROP NODE bypassed a drain's wait for an absent manager](VH1-drop-node-skips-wait-for-manager.md)
 - [VH2: A stopping worker missed an open write while the leader was paused](VH2-stop-during-paused-leader.md)
 - [VI1: An error quoted a removed row of a view that calls a volatile function](VI1-subquery-reads-below-a-volatile-view.md)
-- [VI2: A group key with a subquery was not recognized under CASE or in parentheses (partly open)](VI2-group-key-under-case.md)
+- [VI2: A group key with a subquery was not recognized under CASE or in parentheses](VI2-group-key-under-case.md)
 - [VI3: The protection of a subquery's arithmetic read a cross product](VI3-domain-reads-a-cross-product.md)
 - [VI4: Ordinary date conditions on a view timed out](VI4-date-conditions-stay-above-views.md)
 - [VJ1: A later query of a snapshot got a retained result](VJ1-later-read-of-snapshot-retained.md)
@@ -350,4 +351,64 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [WQ2: A group key with a subquery was not recognized when repeated](WQ2-repeated-subquery-key.md)
 - [WQ3: Errors from rows that the query excludes (partly open)](WQ3-errors-from-excluded-rows.md)
 - [WQ4: A script without `BEGIN` could not declare a cursor](WQ4-cursor-in-script.md)
-- [WQ4: Subqueries as constant arguments, and two number templates (partly open)](WQ4-subquery-arguments-and-templates.md)
+- [WQ4: Subqueries as constant arguments, and two number templates](WQ4-subquery-arguments-and-templates.md)
+- [XH1: an HTTP statement read catalog tables in a later version than stored tables](XH1-http-statement-reads-two-versions.md)
+- [XH2: a query after an uncommitted increase of thread_limit blocked its team](XH2-uncommitted-thread-limit.md)
+- [XH3: EXPLAIN ANALYZE failed with XX000 in a busy team](XH3-explain-of-resized-plan.md)
+- [XH4: a MERGE conflicted with inserts on both sides of its keys](XH4-merge-between-key-ranges.md)
+- [XH5: an exact repeat got 23505 if its original followed SET LOCAL ROLE](XH5-repeat-after-local-role.md)
+- [XH6: one session's request ids could fill a coordinator's heap](XH6-request-ids-not-counted.md)
+- [XH7: an adopted HTTP ticket and its team's cursors deadlocked](XH7-ticket-waits-for-memory-of-later-tickets.md)
+- [XO1: a drain deleted the only copies when the remaining worker returned with an empty disk](XO1-drain-trusts-an-empty-disk.md)
+- [XO2: without a UTF-8 locale, a load destroyed partition values](XO2-partition-names-without-locale.md)
+- [XO3: three spellings in CSV files were misread](XO3-three-csv-misreads.md)
+- [XO4: a drain that left one worker deleted the only good copy of a segment](XO4-drain-deletes-the-only-good-copy.md)
+- [XO5: `pg_dump --schema-only` failed on every cluster](XO5-dump-of-system-tables.md)
+- [XO6: Exported views lost their column names, or could not be loaded](XO6-exported-view-names.md)
+- [XO7: A view bound only one copy of a repeated time literal (open for stored views)](XO7-repeated-literal-of-a-view.md)
+- [XO8: A view that named `pg_temp.t` could not be read](XO8-view-names-pg-temp.md)
+- [XQ1: GROUP BY on the merged key of a full join returned a group several times](XQ1-groups-of-merged-key.md)
+- [XQ2: Conditions were expanded before they were matched with grouping keys](XQ2-conditions-and-grouping-keys.md)
+- [XQ3: a join on validity periods dropped rows with a NULL date](XQ3-period-without-bounds.md)
+- [XQ4: references to a WITH item saw different rows if it had a shared query of its own](XQ4-nested-shared-queries.md)
+- [XQ5: Five small differences from PostgreSQL](XQ5-small-sql-differences.md)
+- [XQ6: a volatile value in LATERAL VALUES differed between workers](XQ6-volatile-lateral-values.md)
+- [YD1: DROP NODE without a drain does not verify the last worker's files](YD1-drop-node-without-a-drain-verifies-no-checksums.md)
+- [YL1: a sparse row of units loaded as data](YL1-row-of-units.md)
+- [YL2: a total with the label Net or Balance loaded as data](YL2-total-labeled-net.md)
+- [YL3: a missing timestamp loaded as a day of 1677](YL3-missing-timestamp-in-1677.md)
+- [YL4: a PyArrow file to which fastparquet has appended is refused (open)](YL4-file-that-fastparquet-appended-to.md)
+- [YM1: a coordinator that ran through a forced recovery stopped serving](YM1-coordinator-through-recovery.md)
+- [YM2: an unreachable leader stayed for 30 s after a transfer of leadership](YM2-cooldown-keeps-unreachable-leader.md)
+- [YM3: a cancelled large commit took effect after the session's next statement](YM3-large-commit-after-cancel.md)
+- [YM4: a new team got the privileges that 0.4.0 left for a dropped team](YM4-new-team-inherits-old-grants.md)
+- [YM5: `VACUUM` and `ANALYZE` of all tables failed if one was dropped meanwhile](YM5-vacuum-beside-drop.md)
+- [YM6: a segment log file with a read error kept deleted rows](YM6-unreadable-log-file-never-erased.md)
+- [YQ1: A percentile's fraction read a group key that the grouping set omits](YQ1-fraction-in-subtotal.md)
+- [YR1: Loading times together with durations ended in a stack trace](YR1-load-time-with-duration.md)
+- [YR2: `--null` was ignored for Parquet text](YR2-null-option-for-parquet.md)
+- [YR3: The footer of SQL*Plus loaded as a row](YR3-sqlplus-footer.md)
+- [YS1: a commit counted a file that was damaged during a planned restart](YS1-inventory-ignores-damage.md)
+- [YS2: a new table inherited a dropped table's dead workers](YS2-new-table-inherits-dead-workers.md)
+- [YS3: `ANALYZE` failed if a column was dropped meanwhile](YS3-analyze-beside-drop-column.md)
+- [YS4: a snapshot could not read an empty dropped table after a drain](YS4-snapshot-of-empty-dropped-table.md)
+- [YS5: `gangway.shards` omitted the repair of a dropped table's retained files](YS5-shards-omits-dropped-tables.md)
+- [YS6: the files of a manager that stopped during its catch-up are not repaired (open)](YS6-catch-up-files-not-repaired.md)
+- [YS7: a commit counts a file that was damaged after its `fsync` (open)](YS7-commit-counts-damaged-file.md)
+- [YW1: A write of wide generated rows failed with 53200](YW1-generated-rows-exceed-session-memory.md)
+- [ZB1: a first row of missing values was refused as a row of units](ZB1-null-row-taken-for-units.md)
+- [ZB2: the columns >30 days and >=30 days became one](ZB2-comparison-signs-in-names.md)
+- [ZB3: a numeric power was wrong for an exponent above 1.8e308, and near a tie](ZB3-power-with-huge-exponent.md)
+- [ZC1: under GROUP BY, a nested subquery over an array took quadratic time](ZC1-inlined-array-under-group-by.md)
+- [ZC4: DISTINCT over volatile rows of LATERAL VALUES lost rows](ZC4-distinct-of-volatile-values.md)
+- [ZC5: under CASE, a key with a subquery in nullif or before IN was not matched](ZC5-subquery-operand-of-a-key.md)
+- [ZD1: under steady writes, a drain stalled and DROP NODE was refused](ZD1-drain-stalls-under-writes.md)
+- [ZD2: the rule for the footer of SQL*Plus dropped a row, and missed a footer](ZD2-footer-after-several-lines.md)
+- [ZD3: NOT (k IS NOT NULL) no longer matched the key k IS NULL](ZD3-double-negation-of-a-key.md)
+- [ZE2: a volatile key was evaluated once for each grouping set](ZE2-volatile-grouping-key.md)
+- [ZE3: an exact tie of a numeric power was rounded down](ZE3-exact-tie-of-a-power.md)
+- [ZE5: a first row with only a code was refused as a row of units](ZE5-label-taken-for-units.md)
+- [ZF1: after the loss of one of two hosts, a recreated table refused writes](ZF1-recreated-table-on-two-hosts.md)
+- [ZF2: DROP NODE needed no drain beside a dead worker, or beside another DROP NODE](ZF2-last-worker-beside-a-dead-one.md)
+- [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
+- [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)

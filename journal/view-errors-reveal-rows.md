@@ -59,3 +59,5 @@ not reordered with the reader's. A block with an infinite date is not pruned by 
 
 The independent test of this fix measured that (ZE1), on 6 million orders. With `extract(year FROM day) >= 2016`, a selective join with
 a view took 0.083 s instead of 0.008 s, and in the worst case 0.76 s instead of 0.010 s. `day >= '2016-01-01'` is unaffected.
+The saturating cast is not memoized (ZE7). Comparing a `date` column with a `timestamptz` column on 5 million rows took 0.122 s instead
+of 0.016 s in Europe/Berlin, and 0.031 s instead of 0.015 s in UTC. An explicit cast has the old speed.
