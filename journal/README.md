@@ -412,3 +412,4 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF2: DROP NODE needed no drain beside a dead worker, or beside another DROP NODE](ZF2-last-worker-beside-a-dead-one.md)
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
+- [ZF5: a backlog of small files fills a worker's heap (open)](ZF5-files-fill-the-heap.md)
