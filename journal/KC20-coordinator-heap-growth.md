@@ -15,7 +15,9 @@ entries. The run was shorter than the first bound, so it neither shows nor exclu
 
 ## Fix
 
-Open. It takes a soak of several hours to decide, and none was run.
+None is needed so far. In `bin/test-faults soak --minutes 130` at c1c3a922, `jcmd GC.class_histogram` showed 48.6 and 40.3 MB of live
+objects on two coordinators after 75 minutes, and 48.3 and 40.5 MB after 105. The earlier rate would have added 12 MiB. A much slower leak is
+not excluded. That run has no verdict on its history: the checker was stopped after 8 minutes in `WriteCheck.findLatestState`.
 
 ## Test
 
