@@ -1,5 +1,6 @@
 package gangway.cli.load;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.io.LittleEndianDataOutputStream;
@@ -8,7 +9,10 @@ import dev.hardwood.InputFile;
 import dev.hardwood.internal.HardwoodContextImpl;
 import dev.hardwood.internal.compression.CodecExpansion;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,7 +33,6 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.xerial.snappy.Snappy;
@@ -52,6 +55,35 @@ final class FastparquetFiles {
                 .slice(Math.max(0, Files.size(path) - TAIL_BYTES), TAIL_BYTES)
                 .read();
         return new String(tail, StandardCharsets.ISO_8859_1).contains("fastparquet-python version");
+    }
+
+    /** Returns whether fastparquet has appended row groups to {@code path}, whose {@code created_by} names another writer. */
+    static boolean hasAppendedRowGroups(Path path) throws IOException {
+        try (FileChannel input = FileChannel.open(path)) {
+            return findFirstOwnRowGroup(readFooter(input)) > 0;
+        }
+    }
+
+    /** Unlike PyArrow, fastparquet gives each chunk a {@code key_value_metadata} list, even an empty one. Returns -1 if none has it. */
+    private static int findFirstOwnRowGroup(FileMetaData footer) {
+        return Iterables.indexOf(
+                footer.row_groups,
+                rowGroup -> rowGroup.columns.stream()
+                        .allMatch(chunk -> chunk.isSetMeta_data() && chunk.meta_data.isSetKey_value_metadata()));
+    }
+
+    /** Refuses the types of another writer for which fastparquet stores other values: floats as decimals, and seconds as milliseconds. */
+    static void requireAppendableTypes(FileSchema schema) throws LoadException {
+        for (ColumnSchema column : schema.getColumns()) {
+            if (column.logicalType() instanceof LogicalType.DecimalType
+                    || (column.logicalType() instanceof LogicalType.TimestampType timestamp
+                            && timestamp.unit() == LogicalType.TimeUnit.MILLIS)) {
+                throw new LoadException(
+                        "fastparquet has appended to column %s, whose type it can store wrongly in another writer's file; write the file again from its source"
+                                .formatted(LoadException.quoteText(
+                                        column.fieldPath().topLevelName())));
+            }
+        }
     }
 
     /** Opens a reader that has only the metadata of {@code path}. */
@@ -96,10 +128,18 @@ final class FastparquetFiles {
     private static void copyFile(FileChannel input, CountingOutputStream output) throws IOException {
         FileMetaData footer = readFooter(input);
         output.write(MAGIC);
-        for (RowGroup rowGroup : footer.row_groups) {
-            for (ColumnChunk chunk : rowGroup.columns) {
+        int firstPaddedIndex = findFirstOwnRowGroup(footer);
+        for (int index = 0; index < footer.row_groups.size(); index++) {
+            for (ColumnChunk chunk : footer.row_groups.get(index).columns) {
                 chunk.setFile_offset(output.getCount());
-                copyChunk(input, chunk.meta_data, output);
+                // The copy omits another writer's page indexes and Bloom filters.
+                chunk.unsetOffset_index_offset();
+                chunk.unsetOffset_index_length();
+                chunk.unsetColumn_index_offset();
+                chunk.unsetColumn_index_length();
+                chunk.meta_data.unsetBloom_filter_offset();
+                chunk.meta_data.unsetBloom_filter_length();
+                copyChunk(input, chunk.meta_data, index >= firstPaddedIndex, output);
             }
         }
         writeFooter(footer, output);
@@ -113,13 +153,13 @@ final class FastparquetFiles {
     }
 
     /** Updates {@code chunk} to describe the copy. Hardwood accepts padding in a dictionary-encoded chunk. */
-    private static void copyChunk(FileChannel input, ColumnMetaData chunk, CountingOutputStream output)
-            throws IOException {
+    private static void copyChunk(
+            FileChannel input, ColumnMetaData chunk, boolean isPadded, CountingOutputStream output) throws IOException {
         long inputOffset = chunk.dictionary_page_offset > 0 ? chunk.dictionary_page_offset : chunk.data_page_offset;
         long outputOffset = output.getCount();
         PageHeader firstHeader = Util.readPageHeader(openRange(input, inputOffset, chunk.total_compressed_size));
         InputStream pages = openRange(input, inputOffset, chunk.total_compressed_size);
-        if (firstHeader.type != PageType.DICTIONARY_PAGE) {
+        if (isPadded && firstHeader.type != PageType.DICTIONARY_PAGE) {
             while (pages.available() > 0) {
                 copyPage(pages, chunk, output);
             }

@@ -35,21 +35,25 @@ final class ParquetFile implements SourceFile {
     /** The field keeps the logger, and with it the level, from being collected. */
     private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
 
+    private static final Logger THRIFT_LOGGER = Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
+
     static {
         HARDWOOD_LOGGER.setLevel(Level.WARNING);
+        // Each chunk that fastparquet has appended has this list without an element type. The loader does not use it.
+        THRIFT_LOGGER.setFilter(record -> !record.getMessage().contains("ColumnMetaData.key_value_metadata"));
     }
 
     private final Path path;
     private final LoadContext context;
     private final List<ParquetColumn> columns = new ArrayList<>();
     private final long rowCount;
-    private final boolean isFromFastparquet;
+    private final boolean hasPaddedPages;
     private final PandasMetadata.@Nullable RangeIndex rangeIndex;
 
     ParquetFile(Path path, LoadContext context) throws IOException {
         this.path = path;
         this.context = context;
-        isFromFastparquet = FastparquetFiles.isFromFastparquet(path);
+        boolean isFromFastparquet = FastparquetFiles.isFromFastparquet(path);
         try (ParquetFileReader reader =
                 isFromFastparquet ? FastparquetFiles.openFooter(path) : ParquetFileReader.open(InputFile.of(path))) {
             FileSchema fileSchema = reader.getFileSchema();
@@ -76,6 +80,13 @@ final class ParquetFile implements SourceFile {
                             .formatted(rowGroup.columns().size(), columns.size()));
                 }
             }
+            boolean hasTwoWriters = !isFromFastparquet
+                    && reader.getFileMetaData().rowGroups().size() > 1
+                    && FastparquetFiles.hasAppendedRowGroups(path);
+            if (hasTwoWriters) {
+                FastparquetFiles.requireAppendableTypes(fileSchema);
+            }
+            hasPaddedPages = isFromFastparquet || hasTwoWriters;
             rangeIndex = PandasMetadata.requireStoredValues(
                     reader.getFileMetaData().keyValueMetadata(), columns, isFromFastparquet);
             rowCount = reader.getFileMetaData().numRows();
@@ -122,7 +133,7 @@ final class ParquetFile implements SourceFile {
         }
         LoadProgress progress = new LoadProgress("Loading", path);
         long readCount = 0;
-        try (ParquetFileReader reader = isFromFastparquet
+        try (ParquetFileReader reader = hasPaddedPages
                         ? FastparquetFiles.openUnpaddedCopy(path)
                         : ParquetFileReader.open(InputFile.of(path));
                 ColumnReaders readers = reader.buildColumnReaders(ColumnProjection.all())

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SourceFileTest {
@@ -593,10 +592,19 @@ class SourceFileTest {
     }
 
     @Test
-    @ExpectedToFail("YL4")
     void readsPyArrowFileThatFastparquetAppendedTo() throws IOException {
         assertThat(readFile(Path.of("src/test/resources/load/fastparquet_appended.parquet"), null))
                 .isEqualTo("id bigint / 1 / 2");
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_appended_zeros.parquet"), null))
+                .isEqualTo("n bigint, name text / 0|a / 0|a");
+    }
+
+    /** Both writers were given 1.50, and PyArrow reads the second row as 125.90. */
+    @Test
+    void refusesDecimalsThatFastparquetAppendedToAPyArrowFile() {
+        assertThatThrownBy(
+                        () -> readFile(Path.of("src/test/resources/load/fastparquet_appended_decimal.parquet"), null))
+                .hasMessageContainingAll("column \"amount\"", "fastparquet has appended");
     }
 
     /** The file has gzip pages in row groups of 8 rows and 1, and {@code lane} is categorical. */
