@@ -122,9 +122,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
-- [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
-- [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
-- [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)
+- [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
+- [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
+- [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
@@ -377,7 +377,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [YL1: a sparse row of units loaded as data](YL1-row-of-units.md)
 - [YL2: a total with the label Net or Balance loaded as data](YL2-total-labeled-net.md)
 - [YL3: a missing timestamp loaded as a day of 1677](YL3-missing-timestamp-in-1677.md)
-- [YL4: a PyArrow file to which fastparquet has appended is refused (open)](YL4-file-that-fastparquet-appended-to.md)
+- [YL4: a PyArrow file to which fastparquet had appended was refused](YL4-file-that-fastparquet-appended-to.md)
 - [YM1: a coordinator that ran through a forced recovery stopped serving](YM1-coordinator-through-recovery.md)
 - [YM2: an unreachable leader stayed for 30 s after a transfer of leadership](YM2-cooldown-keeps-unreachable-leader.md)
 - [YM3: a cancelled large commit took effect after the session's next statement](YM3-large-commit-after-cancel.md)
@@ -413,3 +413,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files fills a worker's heap (open)](ZF5-files-fill-the-heap.md)
+- [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
+- [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
+- [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

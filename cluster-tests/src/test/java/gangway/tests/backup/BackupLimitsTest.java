@@ -83,6 +83,21 @@ class BackupLimitsTest {
     }
 
     @Test
+    void restoresTheSettingsOfTheRestoringUser() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql("ALTER USER admin SET search_path = ledger");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql(
+                    "ALTER USER admin SET search_path = drafts", "ALTER USER admin SET statement_timeout = '1h'");
+
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+
+            assertThat(cluster.queryRows("SELECT current_setting('search_path'), current_setting('statement_timeout')"))
+                    .containsExactly("ledger|1h");
+        }
+    }
+
+    @Test
     void restoresRowsBeyondTheStorageLimitsOfTheTarget() throws Exception {
         try (TestCluster cluster = startCluster("256m")) {
             cluster.executeSql(

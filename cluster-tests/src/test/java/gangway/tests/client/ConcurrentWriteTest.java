@@ -181,6 +181,8 @@ class ConcurrentWriteTest extends ClientTestBase {
                 "INSERT INTO unrelated VALUES (1); INSERT INTO used VALUES (1)",
                 "DELETE FROM used WHERE false",
                 "SELECT * FROM used LIMIT 0",
+                "EXPLAIN ANALYZE SELECT * FROM used LIMIT 0",
+                "EXPLAIN ANALYZE INSERT INTO unrelated (TABLE used LIMIT 0) UNION ALL TABLE unrelated",
                 "CREATE TEMP VIEW nested AS TABLE used; SELECT * FROM nested LIMIT 0; DROP VIEW nested",
                 "SELECT n FROM unrelated WHERE false AND n IN (TABLE used) UNION ALL TABLE unrelated",
                 "CREATE TABLE copied (LIKE used)",

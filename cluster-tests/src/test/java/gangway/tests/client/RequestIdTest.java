@@ -331,6 +331,17 @@ class RequestIdTest extends ClientTestBase {
     }
 
     @Test
+    void repeatKeepsTheParameterTypeOfAColumnThatItsOriginalChanged() throws SQLException {
+        client.execute("CREATE TABLE converted (day text)");
+
+        loadAndConvert("2024-01-01");
+        loadAndConvert("2024-01-01");
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> loadAndConvert("2024-01-02"));
+
+        otherClient.assertRows("TABLE converted", "2024-01-01");
+    }
+
+    @Test
     void repeatFailsIfItsTemporaryTableWouldHideAnother() throws SQLException {
         String script = setId + "; BEGIN; CREATE TEMP TABLE report AS SELECT 5 AS n; COMMIT";
         runScript(client, script);
@@ -491,6 +502,15 @@ class RequestIdTest extends ClientTestBase {
             assertThat(insert.executeUpdate()).isEqualTo(1);
         }
         client.execute("ALTER TABLE staged RENAME TO loaded", "COMMIT");
+    }
+
+    private void loadAndConvert(String day) throws SQLException {
+        client.execute(setId, "BEGIN");
+        try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO converted VALUES (?)")) {
+            insert.setObject(1, day, Types.OTHER);
+            assertThat(insert.executeUpdate()).isEqualTo(1);
+        }
+        client.execute("ALTER TABLE converted ALTER day TYPE date USING day::date", "COMMIT");
     }
 
     /** Runs both in one transaction without a block, and returns the sum that the query read. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
@@ -24,7 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Authorizes and translates the statements about users. A password leaves this class only as a SCRAM verifier. */
-final class UserChanges {
+public final class UserChanges {
     private final AccessControl access;
     private final Authenticator authenticator;
 
@@ -93,10 +94,13 @@ final class UserChanges {
                                                     ? Lists.transform(set.values(), Identifiers::quoteIfNeeded)
                                                     : set.values())));
         }
-        return List.of(
-                access.catalog().users().containsKey(user.name())
-                        ? new CatalogChange.SetUserSettings(user.name(), settings)
-                        : storeUser(user.withSettings(settings)));
+        return List.of(storeSettings(access.catalog(), user, settings));
+    }
+
+    public static CatalogChange storeSettings(Catalog catalog, User user, Map<String, String> settings) {
+        return catalog.users().containsKey(user.name())
+                ? new CatalogChange.SetUserSettings(user.name(), settings)
+                : new CatalogChange.CreateUser(user.withSettings(settings));
     }
 
     static CatalogChange dropUser(String name) {

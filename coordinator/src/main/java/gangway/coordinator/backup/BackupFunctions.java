@@ -100,6 +100,7 @@ public final class BackupFunctions {
                 session.getTransaction(),
                 controlPlane::allocateObjectId,
                 session.getCatalogView().getAccess(),
+                session.getServices().authenticator(),
                 session.getTemporarySchema());
     }
 

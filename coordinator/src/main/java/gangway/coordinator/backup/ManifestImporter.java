@@ -1,5 +1,6 @@
 package gangway.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -12,7 +13,9 @@ import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
 import gangway.control.catalog.Worker;
+import gangway.coordinator.administration.UserChanges;
 import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -20,37 +23,41 @@ import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Recreates the definitions of a backup in a transaction, under new relation ids.
  *
- * <p>An existing relation or user of the same name is an error, except that the restoring user stays as it is. An
- * existing team or schema takes the backup's settings.
+ * <p>An existing relation or user of the same name is an error, except for the restoring user. That user, and an
+ * existing team or schema, take the backup's settings.
  */
 final class ManifestImporter {
     private final Transaction transaction;
     private final LongSupplier idAllocator;
     private final AccessControl access;
+    private final Authenticator authenticator;
     private final String temporarySchema;
     private final List<String> notes = new ArrayList<>();
 
-    ManifestImporter(Transaction transaction, LongSupplier idAllocator, AccessControl access, String temporarySchema) {
+    ManifestImporter(
+            Transaction transaction,
+            LongSupplier idAllocator,
+            AccessControl access,
+            Authenticator authenticator,
+            String temporarySchema) {
         this.transaction = transaction;
         this.idAllocator = idAllocator;
         this.access = access;
+        this.authenticator = authenticator;
         this.temporarySchema = temporarySchema;
     }
 
     /** Imports one {@linkplain BackupManifest#selectPart part}, and returns a note for each setting that it had to change. */
     List<String> importManifest(BackupManifest manifest) {
         manifest.teams().forEach(this::importTeam);
-        for (User user : manifest.users()) {
-            if (!user.name().equals(access.identity().userName())) {
-                transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
-            }
-        }
+        manifest.users().forEach(this::importUser);
         manifest.schemas().forEach(this::importSchema);
         manifest.tables().forEach(this::publishTable);
         manifest.views().forEach(this::importView);
@@ -96,6 +103,17 @@ final class ManifestImporter {
                 name,
                 new ObjectAttributes(
                         table.attributes().owner(), Map.of(), table.attributes().comments()));
+    }
+
+    private void importUser(User user) {
+        if (!user.name().equals(access.identity().userName())) {
+            transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
+        } else if (!user.settings().isEmpty()) {
+            User existing = requireNonNull(authenticator.findUser(access.catalog(), user.name()));
+            Map<String, String> settings = new TreeMap<>(existing.settings());
+            settings.putAll(user.settings());
+            transaction.addChange(UserChanges.storeSettings(access.catalog(), existing, settings));
+        }
     }
 
     private void importTeam(Team team) {

@@ -111,6 +111,7 @@ public final class ExplainStatement {
         }
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
+            session.getTransaction().recordUse(invocation.listUsedTables());
             long rowCount = target == null
                     ? invocation.runLocalPlan(localPlan).rowCount()
                     : queries.runWrite(invocation.query(), invocation.parameters());
@@ -130,6 +131,7 @@ public final class ExplainStatement {
             long rowCount = target == null
                     ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
                     : tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
+            queries.recordUnplannedTables(submitted);
             QueryStatistics statistics = requireNonNull(handle.getStatistics());
             // The row counts of the operators below a view tell how many removed rows match the reader's conditions.
             AccessControl access = submitted.getInvocation().view().getAccess();

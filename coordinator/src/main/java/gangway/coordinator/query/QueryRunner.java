@@ -266,7 +266,7 @@ public final class QueryRunner {
     }
 
     /** A table counts as used even if the optimizer has removed it from the plan. */
-    private void recordUnplannedTables(TicketClient.SubmittedQuery submitted) {
+    void recordUnplannedTables(TicketClient.SubmittedQuery submitted) {
         session.getTransaction()
                 .recordRead(new ReadSet(
                         submitted.handle().getReadSet().catalogVersion(),

@@ -13,6 +13,7 @@ import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.security.StatementAuditLog;
+import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.sql.syntax.AdministrationStatement;
@@ -56,7 +57,7 @@ final class StatementDispatcher {
     PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
         checkTransactionStatus(statement.syntax());
         try {
-            return transactionControl.retryAsRepeat(() -> analyzeStatement(statement, parameterTypes));
+            return transactionControl.retryAsRepeat(() -> analyzeWithOriginalTypes(statement, parameterTypes));
         } catch (SqlException exception) {
             if (session.getRequestIds().getLatestId().isEmpty()) {
                 throw exception;
@@ -72,6 +73,21 @@ final class StatementDispatcher {
             return new PreparedStatement(
                     statement.sql(), syntax, null, inferFromOriginal(statement.sql(), parameterTypes), null);
         }
+    }
+
+    /** A repeat's write keeps the parameter types of its original, which may have changed the columns that imply them. */
+    private PreparedStatement analyzeWithOriginalTypes(ParsedStatement statement, List<DataType> declaredTypes) {
+        PreparedStatement prepared = analyzeStatement(statement, declaredTypes);
+        RequestIds requestIds = session.getRequestIds();
+        // Preparing a statement must not use up a pending id.
+        boolean hasOriginalTypes = prepared.isWrite()
+                && !prepared.parameterTypes().equals(declaredTypes)
+                && requestIds.hasAttachedIds()
+                && recorder.isRepeat()
+                && requestIds.getOriginalParameterOids(statement.sql()).length > 0;
+        return hasOriginalTypes
+                ? analyzeStatement(statement, inferFromOriginal(statement.sql(), declaredTypes))
+                : prepared;
     }
 
     /** Completes {@code declaredTypes} as the original did, so that equal parameters have equal values and hashes. */

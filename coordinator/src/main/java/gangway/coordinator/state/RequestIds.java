@@ -116,9 +116,13 @@ public final class RequestIds {
         return original == null && (!checkedIds.isEmpty() || (hasStatements() && !transactionIds.isEmpty()));
     }
 
+    public boolean hasAttachedIds() {
+        return !transactionIds.isEmpty();
+    }
+
     /** Asks for the ids that the transaction already has, so that a snapshot taken next includes any commit found. */
     void checkAttachedIds() {
-        if (!transactionIds.isEmpty()) {
+        if (hasAttachedIds()) {
             var _ = isRepeat();
         }
     }
