@@ -14,7 +14,7 @@ Tables that were compacted, truncated or dropped while that manager was down gav
 
 ## Fix
 
-When a manager is 10 minutes behind, the leader logs it as absent, with a bound on write ids. Files of writes up to the bound
+When a manager is 10 minutes behind (10 s since [YS6](YS6-catch-up-files-not-repaired.md)), the leader logs it as absent, with a bound on write ids. Files of writes up to the bound
 never expire. The bound is in the replicated state, because a new leader could only choose a later one.
 
 That first fix left two cases open. A returning manager caught up through states whose files had expired. And the old bound
@@ -34,8 +34,9 @@ In both, the manager's own log lists it as absent, so `gangway recover` now star
 
 `RecoveryHorizonTest`, `RecoverableLogTest` and `RecoveryLogTest`. The two tests that were expected to fail asked for the files of
 the log's last state. They now ask for those of the state that `RecoverableLog` selects, at each step of the return. So do the
-random case and that of a catch-up after three hours, which had passed. The independent review found them weaker in that they take the
-expected state from `RecoverableLog`, and stricter in their bound on the states that are kept.
+random case and that of a catch-up after three hours, which had passed. The independent review found them weaker in that they took the
+expected state from `RecoverableLog`, and stricter in their bound on the states that are kept. The expected index now follows from each
+case's timing, or in the random case from the leader's state, and both the selection and the pins must match it.
 
 On real processes, a table was rewritten every 10 s while a manager was down for 13 minutes. That manager was stopped as soon as it had
 stored the leader's snapshot. A recovery from it gave the whole table as of its first stop. The previous build gave the 72nd rewrite,

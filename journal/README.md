@@ -393,7 +393,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [YS3: `ANALYZE` failed if a column was dropped meanwhile](YS3-analyze-beside-drop-column.md)
 - [YS4: a snapshot could not read an empty dropped table after a drain](YS4-snapshot-of-empty-dropped-table.md)
 - [YS5: `gangway.shards` omitted the repair of a dropped table's retained files](YS5-shards-omits-dropped-tables.md)
-- [YS6: the files of a manager that stopped during its catch-up are not repaired (open)](YS6-catch-up-files-not-repaired.md)
+- [YS6: the files of a manager that stopped during its catch-up were not repaired](YS6-catch-up-files-not-repaired.md)
 - [YS7: a commit counts a file that was damaged after its `fsync` (open)](YS7-commit-counts-damaged-file.md)
 - [YW1: A write of wide generated rows failed with 53200](YW1-generated-rows-exceed-session-memory.md)
 - [ZB1: a first row of missing values was refused as a row of units](ZB1-null-row-taken-for-units.md)

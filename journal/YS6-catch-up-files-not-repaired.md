@@ -1,4 +1,4 @@
-# YS6: the files of a manager that stopped during its catch-up are not repaired (open)
+# YS6: the files of a manager that stopped during its catch-up were not repaired
 
 ## Found by
 
@@ -11,23 +11,27 @@ its disk in turn. After a forced recovery from that manager, the table gives 580
 
 ## Cause
 
-`RecoverableLog` can select any state of the first 10 minutes, but `LogEndTracker` retains only the writes of the first 10 s. Workers
-keep the later files, and nothing repairs them.
+Two timers bounded one thing. `RecoverableLog` could select any state of the first 10 minutes, but `LogEndTracker` retained only the
+writes of the first 10 s. Workers kept the later files, and nothing repaired them.
 
 ## Fix
 
-None yet. With `ACKNOWLEDGMENT_TIMEOUT_MILLIS` at 11 minutes, the case recovered the whole table on real processes. That change was left
-out: whenever a manager is down, it puts 10 minutes of replaced writes into the catalog and into each manifest of their table, and it
-removes the bound of `retainsOneOldCopyOfATableForEachManagerThatIsDown`. Four sessions committed 7,173 inserts in 90 s with it and
-9,492 without, but in one run each on busy cores. The full 10 minutes were not measured.
+`LogEndTracker` has no timer now. It converts the `RecoveryPins`, so the logged absence alone decides which states a recovery can
+select, which files workers keep, and which are repaired. The absence begins after 10 s instead of 10 minutes, which keeps the catalog as small as before.
 
-Two other designs were not built. An absence timeout below 10 s makes every restart of a manager an absence, after which a recovery
-omits what it had fetched. Extending the retention up to a number of files would leave busy clusters exposed.
+An earlier attempt lengthened the retention to 11 minutes instead. It recovered the table too, but whenever a manager was down it put 10 minutes of
+replaced writes into the catalog and into each manifest of their table. Four sessions committed 7,173 inserts in 90 s with it and
+9,492 without, in one run each on busy cores. Extending the retention up to a number of files would leave busy clusters exposed, and was not built.
 
 ## Test
 
-`StorageProtocolTest.recoversFromAManagerThatStoppedDuringItsCatchUpAfterEachWorkerWasLost` is expected to fail.
+`StorageProtocolTest.recoversFromAManagerThatStoppedDuringItsCatchUpAfterEachWorkerWasLost` failed without the fix.
+`retainsOneOldCopyOfATableForEachManagerThatIsDown` contradicted it: under the same pins, it required the release of those files. It now sets the
+pins of an absence after 10 s, and has the same expectation.
+
+On real processes, the case above gave 58030 before the fix. It now gives the whole table as of the manager's first stop.
 
 ## Cost
 
-None.
+The cost of [KS2](KS2-recovery-from-long-absent-manager.md#cost) applies after 10 s instead of 10 minutes: a recovery from a manager that
+stopped during its catch-up omits the entries of its absence. A manager that has caught up is a complete source two commits later.

@@ -465,9 +465,6 @@ final class StorageProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "YS6: the files of a state that a manager fetched just before it stopped are not repaired",
-            withExceptions = AssertionError.class)
     void recoversFromAManagerThatStoppedDuringItsCatchUpAfterEachWorkerWasLost() {
         createTables(1);
         fixture.manager.setRecoveryPins(
@@ -509,6 +506,13 @@ final class StorageProtocolTest {
             fixture.manager.setRecoveryPins(
                     new RecoveryPins(recoveryIndexes.getFirst(), 0, 0, List.copyOf(recoveryIndexes)));
             coordinator.commitChange(new CatalogChange.TruncateTable(1));
+            fixture.advanceTime(10_000);
+            // The leader has now logged the manager as absent.
+            fixture.manager.setRecoveryPins(new RecoveryPins(
+                    recoveryIndexes.getFirst(),
+                    Long.MAX_VALUE,
+                    fixture.manager.getState().getStateIndex(),
+                    List.copyOf(recoveryIndexes)));
             for (int count = 0; count < 5; count++) {
                 fixture.advanceTime(15_000);
                 writeTable(1, /* isCompaction= */ true);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * such state that it has acknowledged. Those are the states that {@link RecoverableLog} can select.
  */
 final class RecoveryHorizon {
-    static final long ABSENCE_TIMEOUT_MILLIS = 10 * 60_000;
+    /** For this long, a manager that is behind makes the workers keep and repair every file that is replaced. */
+    private static final long ABSENCE_TIMEOUT_MILLIS = 10_000;
 
     private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 

@@ -1,6 +1,5 @@
 package gangway.manager;
 
-import static gangway.manager.RecoveryHorizon.ABSENCE_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -24,13 +23,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A group of five logs one entry a minute. Each entry replaces a table's only file by one that the previous entry granted. */
+/** A group of five logs one entry a step. Each entry replaces a table's only file by one that the previous entry granted. */
 final class RecoveryHorizonTest {
-    private static final long STEP_MILLIS = 60_000;
+    /** The documented value. */
+    private static final long ABSENCE_TIMEOUT_MILLIS = 10_000;
+
+    private static final long STEP_MILLIS = 1_000;
+
+    /** The step after the first two absence timeouts of a run. */
+    private static final long LONG_STEP_MILLIS = 60_000;
+
     private static final long DAY_MILLIS = 24 * 3_600_000;
+
+    /** The first entry that a manager misses, and those of the timeout. The next one lists it as absent. */
+    private static final int ENTRY_COUNT_BEFORE_ABSENCE = 11;
+
+    /** A returning manager acknowledges one entry, the second removes its bound, and the third ends its absence. */
+    private static final int RETURN_ENTRY_COUNT = 3;
+
     private static final int MAX_PINNED_STATE_COUNT = (int) (2 * ABSENCE_TIMEOUT_MILLIS / STEP_MILLIS);
 
     private final long[] acknowledgedIndexes = new long[5];
+
+    /** For each member, the last entry after which the leader's state did not list it as absent. */
+    private final long[] lastPresentIndexes = new long[5];
+
     private final List<Long> stateIndexesByLogIndex = new ArrayList<>(List.of(0L));
 
     /** The replaced states whose file no pins have released so far. */
@@ -92,6 +109,7 @@ final class RecoveryHorizonTest {
     void keepsTheEndOfEveryLogThroughRandomAbsencesAndRestarts() {
         Random random = new Random(1);
         long[] lastIndexes = acknowledgedIndexes.clone();
+        long[] expectedIndexes = acknowledgedIndexes.clone();
         for (int round = 0; round < 300; round++) {
             int[] members = IntStream.range(0, 5)
                     .filter(member -> member < 3 || random.nextInt(3) == 0)
@@ -104,29 +122,32 @@ final class RecoveryHorizonTest {
                     members);
             for (int member : members) {
                 lastIndexes[member] = getLastLogIndex();
+                expectedIndexes[member] = lastPresentIndexes[member];
             }
             // The first three members are never absent.
             for (int member = 3; member < lastIndexes.length; member++) {
-                assertFilesKept(member, entries.subList(0, (int) lastIndexes[member]));
+                assertRecoveredIndex(member, entries.subList(0, (int) lastIndexes[member]), expectedIndexes[member]);
             }
         }
     }
 
     @ParameterizedTest(name = "absenceMillis={0}")
-    @ValueSource(longs = {180 * STEP_MILLIS, 2 * DAY_MILLIS})
+    @ValueSource(longs = {180 * LONG_STEP_MILLIS, 2 * DAY_MILLIS})
     void keepsTheFilesOfAManagerThatStopsAgainWhileItCatchesUp(long absenceMillis) {
+        long expectedIndex = getLastLogIndex() + ENTRY_COUNT_BEFORE_ABSENCE;
         runGroup(absenceMillis, 0, 1, 2, 3);
         while (acknowledgedIndexes[4] + 100 < getLastLogIndex()) {
             acknowledgedIndexes[4] += 100;
             runGroup(STEP_MILLIS, 0, 1, 2, 3);
 
-            assertFilesKept(4, entries.subList(0, (int) acknowledgedIndexes[4]));
+            assertRecoveredIndex(4, entries.subList(0, (int) acknowledgedIndexes[4]), expectedIndex);
         }
     }
 
     @ParameterizedTest(name = "committedEntryCount={0}")
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void keepsTheFilesOfAManagerThatStopsAgainBeforeItsReturnIsLogged(int committedEntryCount) {
+        long indexBeforeAbsence = getLastLogIndex() + ENTRY_COUNT_BEFORE_ABSENCE;
         runGroup(2 * ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
         runGroup(committedEntryCount * STEP_MILLIS, 0, 1, 2, 3, 4);
         long lastIndex = getLastLogIndex();
@@ -136,7 +157,10 @@ final class RecoveryHorizonTest {
         restartLeader();
         runGroup(2 * DAY_MILLIS, 0, 1, 2, 3);
 
-        assertThat(pinnedLogIndexes).contains(Math.min(lastIndex, findRecoveredIndex(4, storedEntries)));
+        boolean hasStoredReturn = committedEntryCount + 1 >= RETURN_ENTRY_COUNT;
+        assertThat(findRecoveredIndex(4, storedEntries))
+                .isEqualTo(hasStoredReturn ? lastIndex + 1 : indexBeforeAbsence);
+        assertThat(pinnedLogIndexes).contains(hasStoredReturn ? lastIndex : indexBeforeAbsence);
     }
 
     @Test
@@ -158,12 +182,13 @@ final class RecoveryHorizonTest {
         assertThat(leader.getState().getAbsentManagers()).isEmpty();
     }
 
-    private void assertFilesKept(int member, List<RaftEntry> storedEntries) {
-        long recoveredIndex = findRecoveredIndex(member, storedEntries);
-        if (recoveredIndex != getLastLogIndex()) {
+    /** Asserts that a recovery from {@code storedEntries} ends at {@code expectedIndex}, and finds that state's file. */
+    private void assertRecoveredIndex(int member, List<RaftEntry> storedEntries, long expectedIndex) {
+        assertThat(findRecoveredIndex(member, storedEntries)).isEqualTo(expectedIndex);
+        if (expectedIndex != getLastLogIndex()) {
             assertThat(pinnedLogIndexes)
                     .as("member %s at index %s", member, getLastLogIndex())
-                    .contains(recoveredIndex);
+                    .contains(expectedIndex);
         }
     }
 
@@ -181,14 +206,20 @@ final class RecoveryHorizonTest {
     }
 
     private void runGroup(long durationMillis, int... liveMembers) {
-        for (long step = 0; step < durationMillis / STEP_MILLIS; step++) {
-            nowMillis += STEP_MILLIS;
+        long startMillis = nowMillis;
+        while (nowMillis + STEP_MILLIS <= startMillis + durationMillis) {
+            nowMillis += nowMillis - startMillis < 2 * ABSENCE_TIMEOUT_MILLIS ? STEP_MILLIS : LONG_STEP_MILLIS;
             entries.add(pollEntry());
             leader.applyEntry(StateEncoding.decodeEntry(entries.getLast().payload()), nowMillis);
             pinnedLogIndexes.add(getLastLogIndex());
             stateIndexesByLogIndex.add(leader.getState().getStateIndex());
             for (int member : liveMembers) {
                 acknowledgedIndexes[member] = getLastLogIndex();
+            }
+            for (int member = 0; member < lastPresentIndexes.length; member++) {
+                if (!leader.getState().getAbsentManagers().containsKey(member)) {
+                    lastPresentIndexes[member] = getLastLogIndex();
+                }
             }
             RecoveryPins pins = horizon.updatePins(
                     new ReplicationProgress(getLastLogIndex(), Longs.asList(acknowledgedIndexes)), nowMillis);

@@ -27,9 +27,7 @@ final class RetentionMonitor {
         }
         nextCheckAtMillis = timeMillis + CHECK_INTERVAL_MILLIS;
         VersionPins pins = new VersionPins(
-                context.state.getCatalog().version(),
-                context.state.listSnapshotVersions(),
-                logEnds.updateRanges(timeMillis));
+                context.state.getCatalog().version(), context.state.listSnapshotVersions(), logEnds.updateRanges());
         List<Long> tableIds = context.state.getCatalog().groups().values().stream()
                 .flatMap(group -> group.retainedWritesByTable().entrySet().stream())
                 .filter(table -> !Iterables.all(table.getValue(), pins::isPinned))
