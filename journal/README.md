@@ -127,6 +127,10 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
+- [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)
+- [BQ2: more constructs read a key that equals a part of their expansion (partly open)](BQ2-implied-grouping-keys.md)
+- [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
+- [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
 - [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
 - [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)

@@ -25,15 +25,18 @@ The first attempt changed nothing: it read `hasGroupBy` in the analyzer's constr
 The second matched written forms only, and differed from PostgreSQL, which reads the key `k <= 3` for `NOT (k > 3)` if `k` is
 a key too.
 
-Still open, and not attempted: an implicit cast does not match an explicit one, so `SELECT k + 0.5 ... GROUP BY k::numeric` is
-error 42803. `SqlDifferenceTest.matchesAnImplicitCastWithAGroupKey` is expected to fail.
+An implicit cast did not match an explicit one, so `SELECT k + 0.5 ... GROUP BY k::numeric` was error 42803. `CanonicalForms` now
+equates them, and ignores the fixed scale that only the implicit cast gives. The key's column is cast to the type of its repetition.
+Equating every cast was wrong for `length(h)` of a `char(n)`, where PostgreSQL has an overload and no cast. Such a cast, like that in
+`int + bigint`, matches only if the alternative is 42803.
 
 ## Test
 
 `condition_grouping_keys.slt`, which also runs on PostgreSQL, and of which 11 queries failed while the fix was inactive.
-`SqlDifferenceTest.acceptsAnotherSpellingOfAGroupKey` covers the other spellings.
+`SqlDifferenceTest.acceptsAnotherSpellingOfAGroupKey` covers the other spellings. Eight queries of `cast_grouping_keys.slt`
+failed without the fix of casts.
 
 ## Cost
 
-One more pass over a grouped query's expressions during analysis, not measured. As in PostgreSQL, an argument of `GROUPING`,
-or a sort key of a grouped `SELECT DISTINCT`, must now spell a negation as its key does.
+One more pass over a grouped query's expressions during analysis, not measured. A few queries that PostgreSQL refuses are accepted,
+such as `SELECT v ... GROUP BY v::text` for a `varchar`. The first fix caused [BQ4](BQ4-spellings-in-stored-views.md).

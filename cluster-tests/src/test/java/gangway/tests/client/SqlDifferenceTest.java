@@ -194,10 +194,35 @@ class SqlDifferenceTest extends ClientTestBase {
         client.assertRows(query + " ORDER BY 1", "f", "t");
     }
 
+    /** PostgreSQL refuses these, but 0.4.0 stored such views. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT grouping(NOT (id > 1)) = 1 FROM orders GROUP BY ROLLUP (id <= 1) ORDER BY 1",
+                "SELECT DISTINCT id <= 1 FROM orders GROUP BY id ORDER BY NOT (id > 1)",
+                "SELECT DISTINCT bool_or(id <= 1) FROM orders GROUP BY id ORDER BY bool_or(NOT (id > 1))",
+                "SELECT DISTINCT ON (id <= 1) id < 2 FROM orders GROUP BY id ORDER BY NOT (id > 1)",
+                "SELECT unnest(array_agg(DISTINCT id <= 1 ORDER BY NOT (id > 1))) FROM orders GROUP BY id IS NULL",
+                """
+                SELECT percentile_disc((NOT (id > 1))::int) WITHIN GROUP (ORDER BY id) > 1 FROM orders
+                GROUP BY id <= 1 ORDER BY 1"""
+            })
+    void acceptsAnotherSpellingOfARequiredRepetition(String query) throws SQLException {
+        client.assertRows(query, "f", "t");
+    }
+
     @Test
     @ExpectedToFail(
-            value = "XQ2: an implicit cast does not match an explicit one",
+            value = "BQ2: a comparison of a varchar has no implicit cast",
             withExceptions = AssertionError.class)
+    void comparisonReadsTheTextKeyOfAGroupedVarchar() throws SQLException {
+        client.assertRows(
+                "SELECT coalesce(v = 'a', false) FROM (VALUES ('a'::varchar)) t (v) GROUP BY v, ROLLUP (v::text) ORDER BY 1",
+                "f",
+                "t");
+    }
+
+    @Test
     void matchesAnImplicitCastWithAGroupKey() {
         assertSucceeds("SELECT id + 0.5 FROM orders GROUP BY id::numeric");
     }

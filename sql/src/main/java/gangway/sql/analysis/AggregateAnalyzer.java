@@ -25,7 +25,6 @@ import gangway.sql.syntax.SqlExpression.Star;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /** Resolves calls of aggregate functions and of {@code GROUPING}. */
 final class AggregateAnalyzer {
@@ -40,10 +39,10 @@ final class AggregateAnalyzer {
     }
 
     Expression analyzeGrouping(List<Expression> arguments) {
-        return findAggregatingScope(arguments)
-                .calls()
-                .groupings
-                .computeIfAbsent(arguments, _ -> context.allocator.createColumn(DataType.INTEGER));
+        DeferredCalls calls = findAggregatingScope(arguments).calls();
+        return context.equivalence.addCall(
+                calls.groupings.computeIfAbsent(arguments, _ -> context.allocator.createColumn(DataType.INTEGER)),
+                mapper -> List.of(calls, arguments.stream().map(mapper).toList()));
     }
 
     /** Analyzes the arguments of {@code call}. Only {@code count} accepts {@code *} or a row. */
@@ -91,7 +90,7 @@ final class AggregateAnalyzer {
     Expression analyzeAggregate(String name, FunctionCall call, List<Expression> arguments) {
         List<OrderKey> orderBy = OrderKey.mapExpressions(
                 expressions.analyzeSortItems(call.orderBy()),
-                key -> call.isDistinct() ? context.equivalence.findEquivalent(key, arguments) : key);
+                key -> call.isDistinct() ? context.equivalence.findRequiredEquivalent(key, arguments) : key);
         List<Expression> sortValues = orderBy.stream().map(OrderKey::expression).toList();
         ResolvedCall<AggregateFunction> resolved = FunctionRegistry.resolveAggregate(
                 name, call.isWithinGroup() ? QueryNodes.concatenate(sortValues, arguments) : arguments);
@@ -125,14 +124,14 @@ final class AggregateAnalyzer {
         List<Expression> operands =
                 ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
         operands.forEach(context.parameters::recordInferredTypes);
-        Map<AggregateComputation, ColumnReference> aggregates =
-                findAggregatingScope(operands).calls().aggregates;
+        DeferredCalls calls = findAggregatingScope(operands).calls();
         // Equal calls are computed once, unless their operands are volatile.
-        return aggregates.computeIfAbsent(
-                aggregates.containsKey(aggregation)
+        ColumnReference result = calls.aggregates.computeIfAbsent(
+                calls.aggregates.containsKey(aggregation)
                         ? aggregation.mapExpressions(context::shareIfVolatile)
                         : aggregation,
                 _ -> context.allocator.createColumn(resolved.type()));
+        return context.equivalence.addCall(result, mapper -> List.of(calls, aggregation.mapExpressions(mapper)));
     }
 
     /** Returns the scope of the query that computes an aggregate: the innermost one whose columns it uses. */

@@ -60,8 +60,7 @@ final class AggregationBuilder {
                     call.orderBy().isEmpty() ? call.withOrder(getDefaultOrder(call, inputOrder)) : call;
             calls.add(new Definition<>(column, prepareCall(ordered)));
         });
-        GroupedColumns groupedColumns =
-                new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
+        GroupedColumns groupedColumns = createGroupedColumns();
         for (Definition<AggregateComputation> call : calls) {
             if (call.value().function().isOrderedSet()) {
                 call.value().arguments().stream()
@@ -82,12 +81,19 @@ final class AggregationBuilder {
         builder.setGroupedColumns(groupedColumns);
     }
 
+    private GroupedColumns createGroupedColumns() {
+        return new GroupedColumns(context, keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
+    }
+
     /** A sort key that repeats an argument gets that argument's value. */
     private AggregateComputation prepareCall(AggregateComputation call) {
         List<Expression> arguments = new ArrayList<>();
         for (Expression argument : call.arguments()) {
             boolean isDirect = call.function().isOrderedSet() && !arguments.isEmpty();
-            arguments.add(isDirect ? builder.prepareExpression(argument) : prepareOperand(argument));
+            arguments.add(
+                    isDirect
+                            ? builder.prepareExpression(createGroupedColumns().substituteKeyExpressions(argument))
+                            : prepareOperand(argument));
         }
         Expression filter = prepareOperand(call.filter());
         List<OrderKey> orderBy = OrderKey.mapExpressions(
@@ -204,7 +210,7 @@ final class AggregationBuilder {
         Map<Expression, ColumnReference> expandedKeys = new LinkedHashMap<>();
         keyColumns.keySet().forEach(key -> expandedKeys.put(key, expandedColumns.get(expandedKeys.size())));
         GroupedColumns groupedColumns = new GroupedColumns(
-                expandedKeys, QueryNodes.getColumnIds(List.copyOf(expandedKeys.keySet())), scope.namespace());
+                context, expandedKeys, QueryNodes.getColumnIds(List.copyOf(expandedKeys.keySet())), scope.namespace());
         List<Expression> arguments = new ArrayList<>(call.arguments());
         arguments.subList(1, arguments.size()).replaceAll(groupedColumns::rewriteOuterReferences);
         return new AggregateComputation(
@@ -215,7 +221,7 @@ final class AggregationBuilder {
         List<Definition<Expression>> masks = new ArrayList<>();
         scope.calls().groupings.forEach((writtenArguments, column) -> {
             List<Expression> arguments = writtenArguments.stream()
-                    .map(argument -> context.equivalence.findEquivalent(argument, keyColumns.keySet()))
+                    .map(argument -> context.equivalence.findRequiredEquivalent(argument, keyColumns.keySet()))
                     .toList();
             if (!keyColumns.keySet().containsAll(arguments)) {
                 throw new SqlException(

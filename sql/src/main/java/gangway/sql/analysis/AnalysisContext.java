@@ -141,6 +141,24 @@ final class AnalysisContext {
         return ids;
     }
 
+    /** Returns the columns that {@code expression} and its subqueries read, without subquery results and guards. */
+    BitSet findSourceIds(Expression expression) {
+        return findSourceIds(Expressions.getColumnIndexes(expression));
+    }
+
+    private BitSet findSourceIds(BitSet columnIds) {
+        BitSet sourceIds = new BitSet();
+        columnIds.stream().forEach(id -> {
+            Subquery subquery = equivalence.getWrittenSubqueries().getOrDefault(id, subqueries.get(id));
+            if (subquery == null) {
+                sourceIds.set(id);
+            } else {
+                sourceIds.or(findSourceIds(subquery.getFreeIds()));
+            }
+        });
+        return sourceIds;
+    }
+
     void rejectCompositeValues(Expression expression) {
         if (!compositeFields.isEmpty() && Expressions.containsNode(expression, compositeFields::containsKey)) {
             throw SqlException.createUnsupported("a function's composite result without a field selection");

@@ -9,6 +9,8 @@ import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.SqlExpression;
 import gangway.sql.syntax.SqlExpression.FunctionCall;
 import gangway.sql.syntax.SqlExpression.Literal;
@@ -227,8 +229,20 @@ final class CallAnalyzer {
         context.references.recordCoercions(call);
         DeferredCalls calls = scope.calls();
         boolean isRepeated = !calls.isSelectListComplete && calls.setReturningCalls.containsKey(call);
+        Expression equivalent = calls.isSelectListComplete
+                        || (calls.hasGroupBy && !hasVolatileSubquery(call) && !FunctionRegistry.isVolatile(call))
+                ? context.equivalence.findEquivalent(call, calls.setReturningCalls.keySet())
+                : call;
         return calls.setReturningCalls.computeIfAbsent(
-                isRepeated ? Expressions.mapChildren(call, context::shareIfVolatile) : call,
+                isRepeated ? Expressions.mapChildren(call, context::shareIfVolatile) : equivalent,
                 _ -> context.allocator.createColumn(call.type()));
+    }
+
+    private boolean hasVolatileSubquery(Expression call) {
+        return Expressions.getColumnIndexes(call).stream().anyMatch(id -> switch (context.subqueries.get(id)) {
+            case Subquery.SingleRow row -> QueryNodes.isVolatile(row.query());
+            case Subquery.AnyRow any -> QueryNodes.isVolatile(any.query());
+            case null, default -> false;
+        });
     }
 }

@@ -141,8 +141,8 @@ final class ExpressionAnalyzer {
             case ParameterReference parameter -> resolveParameter(parameter.number());
             case ColumnName column -> scope.resolveColumn(column.parts());
             case OperatorCall call -> resolveOperator(call.symbol(), call.operands());
-            case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction.operands()));
-            case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction.operands()));
+            case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction, conjunction.operands()));
+            case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction, disjunction.operands()));
             case Negation negation -> resolveNegation(negation);
             case NullTest test -> resolveNullTest(test);
             case BooleanTest test -> resolveBooleanTest(test);
@@ -210,10 +210,14 @@ final class ExpressionAnalyzer {
         return writtenConditions.negateCondition(isImplied ? writtenConditions.markImpliedTests(operand) : operand);
     }
 
-    private List<Expression> analyzeConditions(String construct, List<SqlExpression> conditions) {
+    private List<Expression> analyzeConditions(String construct, SqlExpression chain, List<SqlExpression> conditions) {
         List<Expression> results = new ArrayList<>();
         for (SqlExpression condition : conditions) {
             results.add(analyzeCondition(construct, condition));
+        }
+        if (conditions.getFirst().getClass() == chain.getClass()) {
+            // PostgreSQL parses (a AND b) AND c as a AND b AND c.
+            results.set(0, writtenConditions.markImplied(results.getFirst()));
         }
         return results;
     }
@@ -235,7 +239,11 @@ final class ExpressionAnalyzer {
     private Expression resolveOperator(String symbol, List<SqlExpression> operands) {
         if (operands.size() == 2) {
             List<Expression> left = analyzeRow(operands.getFirst());
-            return RowComparisons.compareRows(symbol, left, analyzeRowOrSubquery(operands.getLast(), left.size()));
+            Expression result =
+                    RowComparisons.compareRows(symbol, left, analyzeRowOrSubquery(operands.getLast(), left.size()));
+            return result instanceof Not || (left.size() > 1 && result instanceof Case)
+                    ? writtenConditions.markImpliedOperands(result)
+                    : result;
         }
         if (symbol.equals("-")
                 && operands.getFirst() instanceof Literal literal
@@ -278,12 +286,14 @@ final class ExpressionAnalyzer {
     private Expression resolveBooleanTest(BooleanTest test) {
         Boolean value = test.value();
         if (value == null) {
-            return new IsNull(analyzeCondition("IS UNKNOWN", test.operand()));
+            return new IsNull(writtenConditions.markTestOperand(analyzeCondition("IS UNKNOWN", test.operand())));
         }
         Expression operand = analyzeCondition(value ? "IS TRUE" : "IS FALSE", test.operand());
         return new Coalesce(
                 List.of(
-                        value ? operand : writtenConditions.markImplied(writtenConditions.negateCondition(operand)),
+                        value
+                                ? writtenConditions.markTestOperand(operand)
+                                : writtenConditions.markImplied(writtenConditions.negateCondition(operand)),
                         Constant.FALSE),
                 DataType.BOOLEAN);
     }

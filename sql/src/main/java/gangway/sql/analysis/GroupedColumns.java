@@ -1,28 +1,44 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.ImmutableBiMap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
+import gangway.sql.algebra.QueryNodes;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Rewrites expressions over the input of an aggregation to use its keys, and rejects other input columns.
- *
- * @param inputIds the columns that the aggregation hides
- */
-record GroupedColumns(
-        Map<Expression, ColumnReference> keys,
-        Map<Expression, ColumnReference> normalizedKeys,
-        BitSet inputIds,
-        Namespace namespace) {
-    GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
-        this(keys, new HashMap<>(), inputIds, namespace);
-        keys.forEach((key, column) -> normalizedKeys.putIfAbsent(WrittenConditions.normalizeConditions(key), column));
+/** Rewrites expressions over the input of an aggregation to use its keys, and rejects other input columns. */
+final class GroupedColumns {
+    private final AnalysisContext context;
+    private final Map<Expression, ColumnReference> keys;
+    /** The columns that the aggregation hides. */
+    private final BitSet inputIds;
+
+    private final Namespace namespace;
+    private final boolean hasSubqueryKey;
+    private final KeyIndex strictKeys;
+    private final KeyIndex conditionKeys;
+    private final KeyIndex lenientKeys;
+
+    GroupedColumns(
+            AnalysisContext context, Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+        this.context = context;
+        this.keys = keys;
+        this.inputIds = inputIds;
+        this.namespace = namespace;
+        hasSubqueryKey = keys.keySet().stream().anyMatch(context::containsSubquery);
+        strictKeys = new KeyIndex(CanonicalForms::createStrictForm);
+        conditionKeys = new KeyIndex(WrittenConditions::mergeNegations);
+        lenientKeys = new KeyIndex(CanonicalForms::createLenientForm);
     }
 
     /** Returns the key column that equals {@code item}, a result column or sort key, or else {@code item} itself. */
@@ -38,23 +54,29 @@ record GroupedColumns(
 
     /** As in PostgreSQL, a subquery reads key columns. It reads a key expression only if that has an ungrouped column. */
     Expression rewriteSubqueryExpression(Expression expression) {
-        return expression instanceof ColumnReference
-                        || ((keys.containsKey(expression) || normalizedKeys.containsKey(expression))
-                                && hasUngroupedColumn(expression))
-                ? rewriteOuterReferences(expression)
-                : Expressions.mapChildren(expression, this::rewriteSubqueryExpression);
+        if (expression instanceof ColumnReference) {
+            return hasInputColumn(expression) ? rewriteOuterReferences(expression) : expression;
+        }
+        Expression key =
+                hasUngroupedColumn(Expressions.getColumnIndexes(expression)) ? lenientKeys.findKey(expression) : null;
+        return key != null ? key : Expressions.mapChildren(expression, this::rewriteSubqueryExpression);
     }
 
-    private boolean hasUngroupedColumn(Expression expression) {
-        return Expressions.containsNode(
-                expression,
-                node -> node instanceof ColumnReference column
-                        && inputIds.get(column.index())
-                        && !keys.containsKey(column));
+    private boolean hasUngroupedColumn(BitSet columnIds) {
+        return columnIds.stream()
+                .filter(inputIds::get)
+                .anyMatch(id -> keys.keySet().stream()
+                        .noneMatch(key -> key instanceof ColumnReference column && column.index() == id));
+    }
+
+    /** Returns {@code expression} with each repetition of a key replaced by that key's own expression. */
+    Expression substituteKeyExpressions(Expression expression) {
+        return QueryNodes.substituteColumns(
+                replaceKeys(expression, null), ImmutableBiMap.copyOf(keys).inverse());
     }
 
     Expression rewriteOuterReferences(Expression expression) {
-        Expression rewritten = replaceKeys(expression);
+        Expression rewritten = replaceKeys(expression, null);
         Expressions.visitNodes(rewritten, node -> {
             if (node instanceof ColumnReference column && inputIds.get(column.index())) {
                 throw new SqlException(
@@ -66,32 +88,65 @@ record GroupedColumns(
         return rewritten;
     }
 
-    private Expression replaceKeys(Expression expression) {
-        if (!hasInputColumn(expression)) {
+    private Expression replaceKeys(Expression expression, @Nullable Expression parent) {
+        // Like a constant, an uncorrelated subquery keeps its value.
+        if (!hasInputColumn(expression)
+                && !(hasSubqueryKey && !context.findSourceIds(expression).isEmpty())) {
             return expression;
         }
-        ColumnReference key = keys.get(expression);
+        Expression key = keys.get(expression);
+        if (key == null
+                && (parent == null
+                        || !CanonicalForms.isOmittedCast(WrittenConditions.removeMarker(parent), expression))) {
+            key = strictKeys.findKey(expression);
+        }
         if (key != null) {
             return key;
         }
-        Expression rewritten = WrittenConditions.mapWrittenChildren(expression, this::replaceKeys);
-        // A stored view may spell a key differently. PostgreSQL too reads the key k <= 3 for NOT (k > 3) if k is
-        // grouped.
-        boolean allowsOtherSpelling = hasInputColumn(rewritten) || isConditionOnColumns(rewritten);
-        ColumnReference equivalentKey =
-                allowsOtherSpelling ? normalizedKeys.get(WrittenConditions.normalizeConditions(expression)) : null;
-        return equivalentKey != null ? equivalentKey : rewritten;
+        Expression rewritten =
+                WrittenConditions.mapWrittenChildren(expression, operand -> replaceKeys(operand, expression));
+        if (hasInputColumn(rewritten) || (hasSubqueryKey && hasUngroupedColumn(context.findSourceIds(rewritten)))) {
+            // The alternative is error 42803, and a stored view may spell a key differently.
+            key = lenientKeys.findKey(expression);
+        } else if (!(parent instanceof Expression.Not)
+                && !WrittenConditions.isMarker(expression)
+                && !context.containsSubquery(rewritten)
+                && !hasNegatedKey(rewritten)) {
+            // PostgreSQL reads the key k <= 3 for NOT (k > 3) if k is grouped.
+            key = conditionKeys.findKey(expression);
+        }
+        return key != null ? key : rewritten;
     }
 
-    /** Returns whether {@code rewritten} is a negation or comparison that reads no key other than columns. */
-    private boolean isConditionOnColumns(Expression rewritten) {
-        return (rewritten instanceof Expression.Not || rewritten instanceof Expression.Comparison)
-                && keys.entrySet().stream()
-                        .noneMatch(key -> !(key.getKey() instanceof ColumnReference)
-                                && Expressions.containsNode(rewritten, key.getValue()::equals));
+    /** PostgreSQL merges no {@code NOT} into a condition that is a key itself. */
+    private static boolean hasNegatedKey(Expression rewritten) {
+        return Expressions.containsNode(
+                rewritten, node -> node instanceof Expression.Not not && not.operand() instanceof ColumnReference);
     }
 
     private boolean hasInputColumn(Expression expression) {
         return Expressions.getColumnIndexes(expression).intersects(inputIds);
+    }
+
+    /** The key columns by one canonical form of their expressions. */
+    private final class KeyIndex {
+        private final UnaryOperator<Expression> normalizer;
+        private final Map<Expression, ColumnReference> columnsByForm = new HashMap<>();
+
+        KeyIndex(UnaryOperator<Expression> normalizer) {
+            this.normalizer = normalizer;
+            keys.forEach((key, column) -> columnsByForm.putIfAbsent(createForm(key), column));
+        }
+
+        /** Returns the column of the key that has the form of {@code expression}, in the type of {@code expression}. */
+        @Nullable
+        Expression findKey(Expression expression) {
+            ColumnReference column = columnsByForm.get(createForm(expression));
+            return column == null ? null : TypeCoercion.coerce(column, expression.type(), CoercionContext.IMPLICIT);
+        }
+
+        private Expression createForm(Expression expression) {
+            return normalizer.apply(hasSubqueryKey ? context.equivalence.normalizeSubqueries(expression) : expression);
+        }
     }
 }

@@ -174,38 +174,19 @@ final class NodeBuilder {
     }
 
     /** A shared value and the operand of {@code IN} are expressions of the outer query. */
-    private Subquery rewriteSubquery(Subquery subquery, GroupedColumns columns) {
-        UnaryOperator<Expression> outerRewriter = value -> columns.rewriteOuterReferences(matchGroupKeys(value));
+    private static Subquery rewriteSubquery(Subquery subquery, GroupedColumns columns) {
         return switch (subquery) {
             case Subquery.SingleRow _ -> subquery.mapExpressions(columns::rewriteSubqueryExpression);
             case Subquery.AnyRow any ->
-                new Subquery.AnyRow(any.query(), outerRewriter.apply(any.test()), any.result())
+                new Subquery.AnyRow(any.query(), columns.rewriteOuterReferences(any.test()), any.result())
                         .mapExpressions(columns::rewriteSubqueryExpression);
-            case Subquery.SharedValue _ -> subquery.mapExpressions(outerRewriter);
+            case Subquery.SharedValue _ -> subquery.mapExpressions(columns::rewriteOuterReferences);
         };
     }
 
     private Expression rewriteExpression(Expression expression) {
         return groupedColumns == null
                 ? expression
-                : WrittenConditions.normalizeConditions(groupedColumns.rewriteExpression(matchGroupKeys(expression)));
-    }
-
-    /** Replaces each repetition of a group key that has a subquery by the key's column. */
-    private Expression matchGroupKeys(Expression expression) {
-        if (groupedColumns == null
-                || !context.containsSubquery(expression)
-                || groupedColumns.keys().keySet().stream().noneMatch(context::containsSubquery)
-                // Like a constant, an argument without input columns keeps its value.
-                || Expressions.getColumnIndexes(expression).stream()
-                        .flatMap(id -> context.findUsedIds(id).stream())
-                        .allMatch(context.subqueries::containsKey)) {
-            return expression;
-        }
-        Expression key = groupedColumns
-                .keys()
-                .get(context.equivalence.findEquivalent(
-                        expression, groupedColumns.keys().keySet()));
-        return key != null ? key : Expressions.mapChildren(expression, this::matchGroupKeys);
+                : WrittenConditions.normalizeConditions(groupedColumns.rewriteExpression(expression));
     }
 }

@@ -84,6 +84,9 @@ final class SelectAnalyzer {
                 .map(item -> Literals.resolveUnknown(selectList.resolveItem("DISTINCT ON", item, expressions)))
                 .map(matcher)
                 .toList();
+        ordering = select.isDistinct()
+                ? matchSortKeys(ordering, ordering.size(), Field.getValues(selectList.fields()))
+                : matchSortKeys(ordering, distinctOn.size(), distinctOn);
         checkDistinctOrder(selectList, distinctOn, ordering);
 
         // PostgreSQL keeps the order of a sorted subquery or view, and queries rely on it.
@@ -172,6 +175,15 @@ final class SelectAnalyzer {
         }
         context.references.recordStar(scope, star, source.namespace());
         return source.namespace().fields();
+    }
+
+    /** Respells the first {@code keyCount} keys of {@code ordering}, which must be among {@code distinctValues}. */
+    private List<OrderKey> matchSortKeys(List<OrderKey> ordering, int keyCount, List<Expression> distinctValues) {
+        return QueryNodes.concatenate(
+                OrderKey.mapExpressions(
+                        ordering.stream().limit(keyCount).toList(),
+                        key -> context.equivalence.findRequiredEquivalent(key, distinctValues)),
+                ordering.stream().skip(keyCount).toList());
     }
 
     private void checkDistinctOrder(SelectList selectList, List<Expression> distinctOn, List<OrderKey> ordering) {

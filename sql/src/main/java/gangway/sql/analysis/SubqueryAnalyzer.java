@@ -52,7 +52,8 @@ final class SubqueryAnalyzer {
                 "ANY/ALL", RowComparisons.compareRows(comparison.symbol(), values, Field.getValues(result.fields())));
         context.parameters.recordInferredTypes(test);
         return comparison.isAll()
-                ? new Not(registerDisjunction(result.node(), ExpressionAnalyzer.negateCondition(test)))
+                ? new Not(new WrittenConditions(scope)
+                        .markImplied(registerDisjunction(result.node(), ExpressionAnalyzer.negateCondition(test))))
                 : registerDisjunction(result.node(), test);
     }
 
@@ -138,7 +139,7 @@ final class SubqueryAnalyzer {
             // The select list moves into the CASE branch, so that it cannot fail for a row that selects another branch.
             Map<ColumnReference, Expression> definitions =
                     extend.definitions().stream().collect(Collectors.toMap(Definition::column, Definition::value));
-            List<Expression> results = registerResults(
+            List<Expression> results = registerInlinedResults(
                     extend.input(),
                     values.stream()
                             .map(value -> QueryNodes.substituteColumns(value, definitions))
@@ -150,6 +151,21 @@ final class SubqueryAnalyzer {
             return results;
         }
         return registerResults(query, values);
+    }
+
+    /** A value without columns, as of {@code (SELECT 1 + 1)}, needs one by which a group key recognizes its subquery. */
+    private List<Expression> registerInlinedResults(QueryNode query, List<Expression> values) {
+        boolean mayRepeatKey =
+                scope.calls().hasSubqueryKey || (context.keySubqueryDepth > 0 && scope.clause() == Clause.SELECT);
+        if (!mayRepeatKey || !QueryNodes.getColumnIds(values).isEmpty()) {
+            return registerResults(query, values);
+        }
+        Definition<Expression> marker = context.allocator.defineColumn(Constant.TRUE);
+        return registerResults(
+                new Extend(query, List.of(marker)),
+                values.stream()
+                        .map(value -> SubqueryGuards.guardValue(marker.column(), value))
+                        .toList());
     }
 
     private List<Expression> registerResults(QueryNode query, List<Expression> values) {

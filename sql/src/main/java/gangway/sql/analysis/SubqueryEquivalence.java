@@ -1,5 +1,6 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
@@ -12,21 +13,38 @@ import gangway.sql.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Recognizes a repeated expression, although each analysis of a subquery in it allocates new column ids. */
 final class SubqueryEquivalence {
-    /** The subqueries as they were written, without guards. */
-    private final Map<ColumnReference, Subquery> subqueriesByResult = new HashMap<>();
-
+    private final Map<Integer, Subquery> subqueriesByResult = new HashMap<>();
+    private final Map<Integer, Function<UnaryOperator<Expression>, List<Object>>> callsByResult = new HashMap<>();
     private final Map<Expression, ColumnReference> resultsByInlinedValue = new HashMap<>();
     private final Map<ColumnReference, ColumnReference> canonicalColumns = new HashMap<>();
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
 
     void addSubquery(ColumnReference result, Subquery subquery) {
-        subqueriesByResult.put(result, subquery);
+        subqueriesByResult.put(result.index(), subquery);
+    }
+
+    /** Returns the subqueries as they were written, without guards, by the id of each result column. */
+    Map<Integer, Subquery> getWrittenSubqueries() {
+        return subqueriesByResult;
+    }
+
+    /**
+     * Records the aggregate or window call that computes {@code result}, and returns {@code result}. {@code signatureFactory}
+     * describes the call with the given function applied to its operands.
+     */
+    ColumnReference addCall(
+            ColumnReference result, Function<UnaryOperator<Expression>, List<Object>> signatureFactory) {
+        callsByResult.put(result.index(), signatureFactory);
+        return result;
     }
 
     /** Records that {@code inlinedValue} computes {@code result} of {@code query} in the outer query. */
@@ -39,17 +57,60 @@ final class SubqueryEquivalence {
 
     /** Returns the first of {@code candidates} that repeats {@code value}, or {@code value} if there is none or it is one itself. */
     Expression findEquivalent(Expression value, Collection<Expression> candidates) {
-        if (!Expressions.containsNode(
-                        value, node -> node instanceof ColumnReference && subqueriesByResult.containsKey(node))
-                || candidates.contains(value)) {
+        return findByForm(
+                value,
+                Collections2.filter(candidates, candidate -> candidate.type().equals(value.type())),
+                CanonicalForms::createStrictForm);
+    }
+
+    /** Like {@link #findEquivalent}, but accepts any spelling, for a {@code value} that is invalid unless it is a candidate. */
+    Expression findRequiredEquivalent(Expression value, Collection<Expression> candidates) {
+        return findByForm(findEquivalent(value, candidates), candidates, CanonicalForms::createLenientForm);
+    }
+
+    private Expression findByForm(
+            Expression value, Collection<Expression> candidates, UnaryOperator<Expression> normalizer) {
+        if (candidates.contains(value)) {
             return value;
         }
-        Expression canonical = renameColumns(restoreResults(value), Map.of());
+        Map<List<Object>, Expression> callResults = new HashMap<>();
+        Expression canonical = createForm(value, normalizer, callResults);
+        Set<Integer> inputIds = getInputIds(value);
         return candidates.stream()
-                .filter(candidate ->
-                        renameColumns(restoreResults(candidate), Map.of()).equals(canonical))
+                .filter(candidate -> getInputIds(candidate).equals(inputIds)
+                        && createForm(candidate, normalizer, callResults).equals(canonical))
                 .findFirst()
                 .orElse(value);
+    }
+
+    /** Returns the ids of the columns that every spelling of {@code value} has. */
+    private Set<Integer> getInputIds(Expression value) {
+        Set<Integer> ids = new HashSet<>();
+        Expressions.visitNodes(value, node -> {
+            if (node instanceof ColumnReference column
+                    && !subqueriesByResult.containsKey(column.index())
+                    && !callsByResult.containsKey(column.index())) {
+                ids.add(column.index());
+            }
+        });
+        return ids;
+    }
+
+    /** {@code callResults} collects the first result column of each call's signature. */
+    private Expression createForm(
+            Expression value, UnaryOperator<Expression> normalizer, Map<List<Object>, Expression> callResults) {
+        return normalizer.apply(Expressions.rewriteBottomUp(normalizeSubqueries(value), node -> {
+            var signatureFactory = node instanceof ColumnReference column ? callsByResult.get(column.index()) : null;
+            return signatureFactory == null
+                    ? node
+                    : callResults.computeIfAbsent(
+                            signatureFactory.apply(operand -> createForm(operand, normalizer, callResults)), _ -> node);
+        }));
+    }
+
+    /** Returns a form of {@code value}, only for comparison, in which equal subqueries have equal result columns. */
+    Expression normalizeSubqueries(Expression value) {
+        return subqueriesByResult.isEmpty() ? value : renameColumns(restoreResults(value), Map.of());
     }
 
     private Expression restoreResults(Expression value) {
@@ -62,7 +123,7 @@ final class SubqueryEquivalence {
         return value instanceof Expression.Case choice
                         && choice.branches().size() == 1
                         && choice.branches().getFirst().result().equals(new Expression.Constant(null, choice.type()))
-                        && WrittenConditions.normalizeConditions(
+                        && WrittenConditions.removeMarker(
                                         choice.branches().getFirst().condition())
                                 instanceof Expression.Comparison equality
                         && equality.operator() == ComparisonOperator.EQUAL
@@ -82,7 +143,7 @@ final class SubqueryEquivalence {
     }
 
     private ColumnReference findCanonicalColumn(ColumnReference column) {
-        Subquery subquery = subqueriesByResult.get(column);
+        Subquery subquery = subqueriesByResult.get(column.index());
         if (subquery != null && !canonicalColumns.containsKey(column)) {
             canonicalColumns.put(
                     column, resultsBySignature.computeIfAbsent(createSignature(column, subquery), _ -> column));
@@ -102,7 +163,8 @@ final class SubqueryEquivalence {
                 .flatMap(node -> QueryNodes.getDefinedColumns(node).stream())
                 .forEach(column -> localColumns.putIfAbsent(
                         column, new ColumnReference(Integer.MAX_VALUE - localColumns.size(), column.type())));
-        UnaryOperator<Expression> renamer = value -> renameColumns(value, localColumns);
+        UnaryOperator<Expression> renamer =
+                value -> CanonicalForms.createStrictForm(renameColumns(value, localColumns));
         List<Object> signature = new ArrayList<>(List.of(subquery.getClass(), renamer.apply(result)));
         for (QueryNode node : nodes) {
             QueryNode renamed = QueryNodes.mapNode(node, UnaryOperator.identity(), renamer);

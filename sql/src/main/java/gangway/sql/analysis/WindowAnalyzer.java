@@ -84,9 +84,16 @@ final class WindowAnalyzer {
                 .windows
                 .computeIfAbsent(new DeferredCalls.WindowOrder(partitionBy, orderBy), _ -> new LinkedHashMap<>());
         boolean isRepeated = !scope.calls().isSelectListComplete && calls.containsKey(computation);
-        return calls.computeIfAbsent(
+        ColumnReference result = calls.computeIfAbsent(
                 isRepeated ? computation.mapExpressions(context::shareIfVolatile) : computation,
                 _ -> context.allocator.createColumn(resolved.type()));
+        return context.equivalence.addCall(
+                result,
+                mapper -> List.of(
+                        scope.calls(),
+                        computation.mapExpressions(mapper),
+                        partitionBy.stream().map(mapper).toList(),
+                        OrderKey.mapExpressions(orderBy, mapper)));
     }
 
     private WindowSpecification inheritClauses(WindowSpecification window, List<String> visibleNames) {

@@ -6,12 +6,14 @@ import gangway.expression.Expression.Case;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.sql.algebra.QueryNodes;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
  * Preserves the written form of a grouped query's conditions until they are matched with its keys. {@code NOT} stays a node,
  * and an {@link And} of one operand marks a condition that a construct only implies, as {@code nullif(k, 3)} does {@code k = 3}.
+ * An {@link Or} of one operand distinguishes {@code b IS TRUE} from {@code coalesce(b, false)}.
  */
 record WrittenConditions(Scope scope) {
     /** Where no key is matched, conditions are normalized from the start. */
@@ -25,6 +27,19 @@ record WrittenConditions(Scope scope) {
 
     Expression markImplied(Expression condition) {
         return isPreserved() ? new And(List.of(condition)) : condition;
+    }
+
+    /** Marks the operand of {@code IS TRUE} or {@code IS UNKNOWN}, which can still match a key. */
+    Expression markTestOperand(Expression operand) {
+        return isPreserved() ? new Or(List.of(operand)) : operand;
+    }
+
+    /** Marks the conditions that an operator such as {@code NOT LIKE} or the {@code <} of rows expands to. */
+    Expression markImpliedOperands(Expression expansion) {
+        return Expressions.mapChildren(
+                expansion,
+                operand ->
+                        operand instanceof Expression.Coalesce ? markImpliedOperands(operand) : markImplied(operand));
     }
 
     /** Marks each test that {@code condition} combines. */
@@ -54,14 +69,42 @@ record WrittenConditions(Scope scope) {
 
     /** Removes the markers, and merges {@code NOT} into comparisons, as the planner expects. */
     static Expression normalizeConditions(Expression expression) {
+        return Expressions.rewriteBottomUp(
+                mergeNegations(expression),
+                node -> node instanceof Or or && or.operands().size() == 1
+                        ? or.operands().getFirst()
+                        : node);
+    }
+
+    /** Like {@link #normalizeConditions}, but keeps the markers of {@link #markTestOperand}. */
+    static Expression mergeNegations(Expression expression) {
         return Expressions.rewriteBottomUp(expression, node -> switch (node) {
-            case And and when isMarker(and) -> and.operands().getFirst();
+            case And and -> removeMarker(and);
             case Not not -> ExpressionAnalyzer.negateCondition(not.operand());
             default -> node;
         });
     }
 
-    private static boolean isMarker(Expression expression) {
+    /** Returns {@code a AND b AND c} for {@code (a AND b) AND c}, whose first operand is implied, and likewise for {@code OR}. */
+    static Expression flattenChain(Expression chain) {
+        List<Expression> operands = Expressions.getChildren(chain);
+        if (operands.size() < 2 || !isMarker(operands.getFirst())) {
+            return chain;
+        }
+        Expression prefix = removeMarker(operands.getFirst());
+        return prefix.getClass() == chain.getClass()
+                        && Expressions.getChildren(prefix).size() > 1
+                ? Expressions.withChildren(
+                        chain,
+                        QueryNodes.concatenate(Expressions.getChildren(prefix), operands.subList(1, operands.size())))
+                : chain;
+    }
+
+    static Expression removeMarker(Expression condition) {
+        return isMarker(condition) ? Expressions.getChildren(condition).getFirst() : condition;
+    }
+
+    static boolean isMarker(Expression expression) {
         return expression instanceof And and && and.operands().size() == 1;
     }
 }

@@ -1,0 +1,37 @@
+# BQ2: more constructs read a key that equals a part of their expansion (partly open)
+
+## Found by
+
+A comparison of generated grouped queries with PostgreSQL 18.
+
+## Symptom
+
+Under `ROLLUP (s, s LIKE p)`, `s NOT LIKE p` was NULL in the subtotal of `s`. `IS TRUE`, `IS UNKNOWN`, `ALL`, `<` of rows,
+`(a AND b) AND c`, nested negations and `NOT IN` with a subquery in its list also differed from PostgreSQL.
+
+## Cause
+
+The fix of [XQ2](XQ2-conditions-and-grouping-keys.md) did not mark these expansions, and keys with subqueries were matched by a
+separate pass that ignored the marks.
+
+## Fix
+
+`WrittenConditions` marks them, and `GroupedColumns` matches all keys in one pass.
+
+Three kinds of difference remain. Each decides only whether an expression reads a key that its grouping set lacks.
+
+| Kind | Example | State |
+|---|---|---|
+| PostgreSQL's planner simplifies a key, and then does not find it. | Under `ROLLUP (coalesce(2, k))`, its total has NULL for the key and 3 for the key plus 1. | Not imitated: that takes its constant folding. |
+| Its answer depends on the plan. | `EXISTS (… WHERE x = length(s))` reads the key `length(s)`, but not with `OFFSET 0`. | Gangway always gives the second answer. |
+| Only one system takes two spellings for equal, and the columns are keys too. | `v = 'a'` under `ROLLUP (v, v::text)`; a negation that is spelled in two ways inside a subquery. | Open: the analyzed form has no such cast, and no marks inside a subquery. |
+
+## Test
+
+Every query of `implied_grouping_keys.slt` differed from PostgreSQL without the fix.
+`SqlDifferenceTest.comparisonReadsTheTextKeyOfAGroupedVarchar` is expected to fail.
+
+## Cost
+
+Analysis computes canonical forms of the expressions of a grouped query, and of sort keys that are not selected. `EXPLAIN` of a query
+with 800 aggregates and 800 unselected keys took 1.2 s instead of 0.5 s.
