@@ -122,6 +122,11 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
+- [AO1: after a backward clock step, a stopping coordinator kept its sessions](AO1-clock-step-stops-session-drain.md)
+- [AO2: waits and run times included clock steps (open for clocks that disagree)](AO2-durations-include-clock-steps.md)
+- [AO4: a restore left no Catalog statement event](AO4-restore-is-not-logged.md)
+- [AO5: after a full disk, a line of the audit log was joined to a fragment](AO5-partial-audit-line.md)
+- [AO6: after a clock step, a forced recovery deleted the files of lost writes](AO6-clock-step-skips-quarantine.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)

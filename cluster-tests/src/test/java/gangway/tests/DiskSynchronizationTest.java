@@ -79,6 +79,16 @@ final class DiskSynchronizationTest {
     }
 
     @Test
+    void workerRemovesAPartialLineOfItsAuditLog() throws Exception {
+        Path file = Files.writeString(directory.resolve("reservations.jsonl"), "{}\n{\"event\": \"res");
+
+        new AuditLog(file).close();
+        new AuditLog(file).close();
+
+        assertThat(Files.readString(file)).matches("\\{}\n(\\{\"event\": \"start\"[^{]*}\n){2}");
+    }
+
+    @Test
     void nodeSynchronizesTheParentsOfItsDataDirectory() throws Throwable {
         Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
         CommandLine command = NodeCommand.configureCommandLine(new CommandLine(new UnstartableNode()));

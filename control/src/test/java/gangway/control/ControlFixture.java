@@ -50,6 +50,7 @@ final class ControlFixture {
     Predicate<CoordinatorMessage> isDropped = _ -> false;
 
     private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
+    long wallClockOffsetMillis;
     private long nowMillis;
 
     /** Creates workers with a core for each thread, so that no awaited commit is deferred. */
@@ -122,9 +123,9 @@ final class ControlFixture {
     }
 
     private void commitEntries() {
-        for (LogEntry entry = manager.pollEntry(nowMillis, nowMillis);
+        for (LogEntry entry = manager.pollEntry(nowMillis, nowMillis + wallClockOffsetMillis);
                 entry != null;
-                entry = manager.pollEntry(nowMillis, nowMillis)) {
+                entry = manager.pollEntry(nowMillis, nowMillis + wallClockOffsetMillis)) {
             entryCount++;
             log.add(entry);
             deliverMessages(manager.applyEntry(entry, nowMillis));

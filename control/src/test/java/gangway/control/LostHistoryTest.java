@@ -88,6 +88,26 @@ final class LostHistoryTest {
     }
 
     @Test
+    void quarantinesTheLostWritesIfTheOldStateResumedWithAnEarlierClock() {
+        fixture.wallClockOffsetMillis = 3_600_000;
+        restartManager(oldState);
+        long writeId = openWrite();
+        HistoryPosition position = getHistory().getPosition();
+        fixture.wallClockOffsetMillis = 0;
+        restartManager(oldState);
+        for (int index = 0; getHistory().getPosition().stateIndex() <= writeId; index++) {
+            coordinator.createTeam("later" + index, TeamOptions.NONE);
+        }
+        fixture.wallClockOffsetMillis = 3_600_000;
+        restartManager(fixture.manager.createSnapshot());
+        assertRefused(position, writeId);
+
+        restartManager(fixture.manager.getState().createRecoverySnapshot(RECOVERY_TIME_MILLIS));
+
+        assertThat(fixture.manager.getState().listLostWrites()).anyMatch(lost -> lost.containsWrite(writeId));
+    }
+
+    @Test
     void secondRecoveryFromTheSameLogReusesNoWriteId() {
         restartManager(new ClusterStateMachine(oldState).createRecoverySnapshot(RECOVERY_TIME_MILLIS));
         long writeId = openWrite();

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MonitoringReadsTest {
     private final ControlFixture cluster = new ControlFixture(2, 10);
@@ -41,6 +42,42 @@ final class MonitoringReadsTest {
         coordinator.commitChange(new CatalogChange.DropTeam("a"));
         coordinator.createTeam("a", TeamOptions.NONE);
         assertThat(readUsage("a")).isEqualTo(TeamUsage.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 0, 3_600_000})
+    void durationsExcludeAStepOfTheLeadersClock(long stepMillis) {
+        cluster.wallClockOffsetMillis = 7_200_000;
+        coordinator.createTeam("a", ControlFixture.createLimit(4));
+        long holder = coordinator.submitRead("a", 4);
+        coordinator.submitRead("a", 1);
+        cluster.advanceTime(1_000);
+        cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
+        cluster.wallClockOffsetMillis += stepMillis;
+        cluster.advanceTime(1_000);
+
+        coordinator.releaseTicket(holder);
+        cluster.advanceTime(200);
+
+        assertThat(readUsage("a").waitMillis()).isBetween(2_000L, 2_200L);
+        assertThat(cluster.getTicket(holder).runTime().endedMillis()).isBetween(2_000L, 2_200L);
+    }
+
+    @Test
+    @ExpectedToFail("AO2")
+    void waitExcludesTheLeadOfTheNextLeadersClock() {
+        coordinator.createTeam("a", ControlFixture.createLimit(4));
+        long holder = coordinator.submitRead("a", 4);
+        coordinator.submitRead("a", 1);
+        cluster.advanceTime(1_000);
+        cluster.wallClockOffsetMillis = 3_600_000;
+        cluster.manager.onLeadershipGained(2, cluster.getNowMillis());
+        cluster.advanceTime(1_000);
+
+        coordinator.releaseTicket(holder);
+        cluster.advanceTime(200);
+
+        assertThat(readUsage("a").waitMillis()).isLessThan(60_000L);
     }
 
     @ParameterizedTest

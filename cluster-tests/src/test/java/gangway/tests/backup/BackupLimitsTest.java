@@ -98,6 +98,29 @@ class BackupLimitsTest {
     }
 
     @Test
+    void logsTheObjectsThatARestoreCreates() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql(
+                    "CREATE USER ana PASSWORD 'secret' SUPERUSER TEAM admin", "CREATE TABLE charges (n int)");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP USER ana", "DROP TABLE charges");
+
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+            runCommand("restore", cluster, "admin", directory, "--table", "charges", "--as", "copied")
+                    .requireSuccess();
+
+            TestCluster.waitUntilAsserted(
+                    () -> assertThat(Files.readAllLines(cluster.getDirectory().resolve("logs/coordinator-0.log")))
+                            .filteredOn(line -> line.contains("Catalog statement"))
+                            .anyMatch(line -> line.matches(".*CREATE USER .*ana.* SUPERUSER TEAM .*admin.*"))
+                            .anyMatch(line -> line.matches(".*RESTORE USER .*ana.* SUPERUSER TEAM .*admin.*"))
+                            .anyMatch(line -> line.contains("RESTORE TABLE public.charges"))
+                            .anyMatch(line -> line.contains("RESTORE TABLE public.copied"))
+                            .noneMatch(line -> line.contains("secret")));
+        }
+    }
+
+    @Test
     void restoresRowsBeyondTheStorageLimitsOfTheTarget() throws Exception {
         try (TestCluster cluster = startCluster("256m")) {
             cluster.executeSql(

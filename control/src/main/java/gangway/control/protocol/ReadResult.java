@@ -59,14 +59,16 @@ public sealed interface ReadResult {
      *
      * @param reservedThreads the sum over all workers
      * @param headSubmittedAtMillis the submission time of the first queued ticket, or 0 if the queue is empty
+     * @param longestWaitMillis the age of that ticket by the leader's clock
      */
-    record TeamActivity(TeamStatus status, long reservedThreads, long headSubmittedAtMillis, TeamUsage usage) {
+    record TeamActivity(
+            TeamStatus status,
+            long reservedThreads,
+            long headSubmittedAtMillis,
+            long longestWaitMillis,
+            TeamUsage usage) {
         public String getName() {
             return status.team().name();
-        }
-
-        public long getLongestWaitMillis(long nowMillis) {
-            return headSubmittedAtMillis == 0 ? 0 : Math.max(0, nowMillis - headSubmittedAtMillis);
         }
     }
 

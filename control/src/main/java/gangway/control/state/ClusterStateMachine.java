@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * every manager can deliver them. Not thread-safe.
  */
 public final class ClusterStateMachine {
+    private static final long MIN_CLOCK_STEP_MILLIS = 1_000;
+
     private static final ClusterSnapshot INITIAL_SNAPSHOT = new ClusterSnapshot(
             0,
             0,
@@ -116,6 +118,7 @@ public final class ClusterStateMachine {
         }
         context.ruleVersion = entry.ruleVersion();
         admissionPass.completePreviousPass(entry, catalog);
+        applyClockStep(entry);
         history.enterEpoch(entry.epochId(), listOpenWriteIds());
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
         context.wallTimeMillis = entry.wallTimeMillis();
@@ -130,6 +133,19 @@ public final class ClusterStateMachine {
         admissionPass.runPass(entry, catalog);
         history.recordWrites(listOpenWriteIds());
         return coordinators.drainNotifiedCoordinators();
+    }
+
+    /** Moves the times of unfinished tickets with the leader's wall clock, so that their durations exclude its steps. */
+    private void applyClockStep(LogEntry entry) {
+        long stepMillis = (entry.wallTimeMillis() - context.wallTimeMillis)
+                - (entry.clusterTimeMillis() - context.clusterTimeMillis);
+        // Cluster time stops between two leaders, so a later wall time of a new epoch may be correct.
+        boolean isStep = stepMillis <= -MIN_CLOCK_STEP_MILLIS
+                || (stepMillis >= MIN_CLOCK_STEP_MILLIS
+                        && entry.epochId() == history.getPosition().epochId());
+        if (isStep && entry.epochId() != 0) {
+            tickets.listTickets().forEach(ticket -> ticket.shiftWallTimes(stepMillis));
+        }
     }
 
     /** Returns the wall time of the first entry, which distinguishes clusters; 0 before it. */
@@ -259,7 +275,7 @@ public final class ClusterStateMachine {
         long firstLostWriteId = listOpenWriteIds().stream().findFirst().orElse(context.stateIndex + 1);
         coordinators.listLeaseHolders().forEach(this::expireLease);
         return createSnapshot()
-                .skipLostHistory(Math.min(firstLostWriteId, history.findFirstLostWriteId()), wallTimeMillis);
+                .skipLostHistory(Math.min(firstLostWriteId, history.findFirstLostWriteId(catalog)), wallTimeMillis);
     }
 
     private void applyRecord(LogRecord logRecord) {

@@ -41,7 +41,7 @@ public final class LiveTicket {
 
     QueryRequest request;
     final AdmissionRequest admission;
-    final long submittedAtMillis;
+    long submittedAtMillis;
 
     /** The coordinator on which a client connection waits for this ticket to run, or 0. */
     int clientCoordinatorId;
@@ -100,6 +100,16 @@ public final class LiveTicket {
 
     long getTicketId() {
         return admission.getTicketId();
+    }
+
+    void shiftWallTimes(long offsetMillis) {
+        submittedAtMillis += offsetMillis;
+        if (admittedAtMillis != 0) {
+            admittedAtMillis += offsetMillis;
+        }
+        if (runTime.grantedAtMillis() != 0) {
+            runTime = new RunTime(runTime.endedMillis(), runTime.grantedAtMillis() + offsetMillis);
+        }
     }
 
     void setOwner(CoordinatorRecord owner) {

@@ -1,6 +1,8 @@
 package gangway.control.state;
 
 import com.google.common.collect.Iterables;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Write;
 import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.LogRecord;
 import java.util.ArrayList;
@@ -80,14 +82,21 @@ public final class LogHistory {
     }
 
     /** Returns the lowest id of a write whose commit a reported loss may include, or {@code Long.MAX_VALUE}. */
-    long findFirstLostWriteId() {
+    long findFirstLostWriteId(Catalog catalog) {
         if (loss == null) {
             return Long.MAX_VALUE;
         }
         // Epoch ids are wall times, so the managers resumed from the old state in an epoch after the worker's.
         long seenEpochId = loss.position().epochId();
+        // A wrong clock misorders the epochs. Those after the newest stored write can be included without affecting a
+        // table.
+        long maxStoredWriteId = catalog.tables().values().stream()
+                .flatMap(table -> table.writes().getContents().writes().stream())
+                .mapToLong(Write::writeId)
+                .max()
+                .orElse(0);
         return epochs.stream()
-                .filter(epoch -> epoch.id() > seenEpochId)
+                .filter(epoch -> epoch.id() > seenEpochId || epoch.firstStateIndex() > maxStoredWriteId)
                 .findFirst()
                 .orElse(epochs.getLast())
                 .firstWriteId();

@@ -123,6 +123,7 @@ record StateReader(
                 scheduler.getTeamStatus(team),
                 scheduler.getReservedThreads(team),
                 head == null ? 0 : tickets.getTicket(head).submittedAtMillis,
+                head == null ? 0 : tickets.computeWaitMillis(tickets.getTicket(head)),
                 tickets.usage.getUsage(team));
     }
 

@@ -473,7 +473,7 @@ public final class TicketRegistry {
         coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
     }
 
-    private long computeWaitMillis(LiveTicket ticket) {
+    long computeWaitMillis(LiveTicket ticket) {
         // The clock of a new leader can be behind that of the last one.
         return Math.max(0, context.wallTimeMillis - ticket.submittedAtMillis);
     }

@@ -39,8 +39,8 @@ public final class SessionDirectory {
     private static final SqlError TERMINATED =
             new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
 
-    /** A session and the key with which its client cancels its statements. */
-    public record Registration(SessionState session, int secretKey, long connectedAtMicros) {}
+    /** A session and the key with which its client cancels its statements. Only {@code connectedAtNanos} is monotonic. */
+    public record Registration(SessionState session, int secretKey, long connectedAtMicros, long connectedAtNanos) {}
 
     private final String coordinatorName;
     private final ControlPlane controlPlane;
@@ -62,7 +62,7 @@ public final class SessionDirectory {
         SessionState session = factory.apply(allocateProcessId());
         checkTeamShare(session.getLatestIdentity().team());
         Registration registration = new Registration(
-                session, random.nextInt(), session.getLatestStatement().timeMicros());
+                session, random.nextInt(), session.getLatestStatement().timeMicros(), System.nanoTime());
         registrations.put(session.getProcessId(), registration);
         return registration;
     }
@@ -73,9 +73,9 @@ public final class SessionDirectory {
 
     /** Has each session end outside its statements and transactions. A new one first gets the time to send a statement. */
     public void drainLocalSessions() {
-        long maxConnectedAtMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - MIN_SESSION_MILLIS);
         for (Registration registration : registrations.values()) {
-            if (registration.connectedAtMicros() <= maxConnectedAtMicros) {
+            if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - registration.connectedAtNanos())
+                    >= MIN_SESSION_MILLIS) {
                 registration.session().terminateWhenIdle(TERMINATED);
             }
         }

@@ -16,6 +16,7 @@ import gangway.control.catalog.Worker;
 import gangway.coordinator.administration.UserChanges;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -79,6 +80,7 @@ final class ManifestImporter {
     /** Gives the staged table its saved name and attributes. Without one, the table is created empty. */
     private void publishTable(BackupTable table) {
         QualifiedName name = table.definition().name();
+        logRestore("TABLE " + name);
         if (transaction.getCatalog().findRelation(getStagedName(table)) instanceof TableDefinition staged) {
             transaction.addChange(new CatalogChange.AlterTable(staged.applyRename(name)));
             transaction.addChange(new CatalogChange.AlterRelationAttributes(
@@ -98,6 +100,7 @@ final class ManifestImporter {
         BackupTable table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
         // A later team with the name of a dropped owner would own the table.
         access.requireTeamExists(table.attributes().owner());
+        logRestore("TABLE " + name);
         importTable(
                 table.definition(),
                 name,
@@ -106,6 +109,7 @@ final class ManifestImporter {
     }
 
     private void importUser(User user) {
+        logRestore("USER " + user.name() + StatementAuditLog.formatUserAccess(user.isAdministrator(), user.teams()));
         if (!user.name().equals(access.identity().userName())) {
             transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
         } else if (!user.settings().isEmpty()) {
@@ -117,6 +121,7 @@ final class ManifestImporter {
     }
 
     private void importTeam(Team team) {
+        logRestore("TEAM " + team.name());
         TeamSettings settings = team.settings();
         int threadLimit = transaction.getCatalog().workers().stream()
                 .filter(worker -> worker.membership() != Worker.Membership.DROPPED)
@@ -140,6 +145,7 @@ final class ManifestImporter {
     }
 
     private void importSchema(String name, ObjectAttributes attributes) {
+        logRestore("SCHEMA " + name);
         Consumer<AttributeChange> editor =
                 change -> transaction.addChange(new CatalogChange.AlterSchemaAttributes(name, change));
         ObjectAttributes existing = transaction.getCatalog().schemas().get(name);
@@ -169,6 +175,7 @@ final class ManifestImporter {
 
     private void importView(View view) {
         ViewDefinition saved = view.definition();
+        logRestore("VIEW " + saved.name());
         ViewDefinition definition = new ViewDefinition(
                 idAllocator.getAsLong(),
                 saved.name(),
@@ -181,6 +188,10 @@ final class ManifestImporter {
         transaction.addChange(
                 new CatalogChange.CreateView(definition, view.attributes().owner()));
         importRelationAttributes(definition.id(), view.attributes());
+    }
+
+    private void logRestore(String objectDescription) {
+        StatementAuditLog.logStatement(access.identity(), "RESTORE " + objectDescription);
     }
 
     private void importRelationAttributes(long relationId, ObjectAttributes attributes) {

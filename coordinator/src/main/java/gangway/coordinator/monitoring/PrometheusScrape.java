@@ -76,7 +76,7 @@ public final class PrometheusScrape {
             throw exception;
         }
         for (ReadResult.TeamActivity team : overview.teams()) {
-            addTeam(team, overview.timeMillis());
+            addTeam(team);
         }
         addNodes(overview.nodes(), "manager", "live", "dead");
         addNodes(overview.nodes(), "coordinator", "live", "dead");
@@ -111,7 +111,7 @@ public final class PrometheusScrape {
         return true;
     }
 
-    private void addTeam(ReadResult.TeamActivity activity, long nowMillis) {
+    private void addTeam(ReadResult.TeamActivity activity) {
         Tags tags = Tags.of("team", activity.getName());
         ReadResult.TeamStatus status = activity.status();
         addGauge("team.queued.tickets", "Tickets that wait", tags, status.queuedCount());
@@ -127,7 +127,7 @@ public final class PrometheusScrape {
                 "team.longest.wait.seconds",
                 "Age of the first queued ticket",
                 tags,
-                activity.getLongestWaitMillis(nowMillis) / MILLIS_PER_SECOND);
+                activity.longestWaitMillis() / MILLIS_PER_SECOND);
 
         TeamUsage usage = activity.usage();
         Map.of("succeeded", usage.succeededCount(), "failed", usage.failedCount(), "cancelled", usage.cancelledCount())

@@ -106,7 +106,7 @@ public final class QueueHistory {
         Activity total = Activity.IDLE;
         for (ReadResult.TeamActivity team : teams) {
             usageByTeam.put(team.getName(), team.usage());
-            Activity activity = computeActivity(team, nowMillis);
+            Activity activity = computeActivity(team);
             if (!activity.equals(Activity.IDLE)) {
                 activityByTeam.put(team.getName().intern(), activity);
                 total = total.combine(activity, Long::sum);
@@ -123,14 +123,14 @@ public final class QueueHistory {
         previousMillis = nowMillis;
     }
 
-    private Activity computeActivity(ReadResult.TeamActivity team, long nowMillis) {
+    private Activity computeActivity(ReadResult.TeamActivity team) {
         TeamUsage usage = team.usage();
         TeamUsage previous = previousUsage.getOrDefault(team.getName(), TeamUsage.ZERO);
         // The counters decrease if the team was dropped and created again.
         return new Activity(
                 team.status().queuedCount(),
                 team.status().runningCount(),
-                team.getLongestWaitMillis(nowMillis),
+                team.longestWaitMillis(),
                 Math.max(0, usage.countAdmitted() - previous.countAdmitted()),
                 Math.max(0, usage.waitMillis() - previous.waitMillis()),
                 Math.max(0, usage.countFinished() - previous.countFinished()));

@@ -1,5 +1,9 @@
 package gangway.coordinator.security;
 
+import com.google.common.collect.Lists;
+import gangway.sql.syntax.SqlText;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -8,6 +12,14 @@ public final class StatementAuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(StatementAuditLog.class);
 
     private StatementAuditLog() {}
+
+    /** Returns the clauses of a statement about a user that determine its access, each with a leading space. */
+    public static String formatUserAccess(@Nullable Boolean isAdministrator, List<String> teams) {
+        String role = isAdministrator == null ? "" : isAdministrator ? " SUPERUSER" : " NOSUPERUSER";
+        return teams.isEmpty()
+                ? role
+                : role + " TEAM " + String.join(", ", Lists.transform(teams, SqlText::quoteIdentifier));
+    }
 
     /** Must precede the commit, so that no committed statement is missing. {@code sql} must contain no password. */
     public static void logStatement(Identity identity, String sql) {

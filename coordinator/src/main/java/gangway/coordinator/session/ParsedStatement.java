@@ -3,6 +3,7 @@ package gangway.coordinator.session;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionMemory;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.SqlParser;
@@ -52,14 +53,23 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
             }
             String sql = switch (syntax) {
                 case AdministrationStatement.CreateUser create ->
-                    "CREATE USER " + SqlText.quoteIdentifier(create.name()) + " ...";
+                    formatWithoutPassword("CREATE", create.name(), create.attributes());
                 case AdministrationStatement.AlterUser alter ->
-                    "ALTER USER " + SqlText.quoteIdentifier(alter.name()) + " ...";
+                    formatWithoutPassword("ALTER", alter.name(), alter.attributes());
                 case null, default -> text.text();
             };
             statements.add(new ParsedStatement(sql, text.offset(), syntax));
         }
         return statements;
+    }
+
+    private static String formatWithoutPassword(
+            String verb, String userName, AdministrationStatement.UserAttributes attributes) {
+        return "%s USER %s%s ..."
+                .formatted(
+                        verb,
+                        SqlText.quoteIdentifier(userName),
+                        StatementAuditLog.formatUserAccess(attributes.isAdministrator(), attributes.teams()));
     }
 
     /** As in PostgreSQL, a syntax error fails a script before its first statement. Any other error waits for its turn. */

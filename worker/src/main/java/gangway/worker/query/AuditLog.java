@@ -4,6 +4,7 @@ import gangway.columnar.DiskFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
@@ -31,6 +32,7 @@ public final class AuditLog implements AutoCloseable {
         this.path = path;
         output = new FileOutputStream(path.toFile(), true);
         DiskFiles.syncPath(path.toAbsolutePath().resolveSibling("."));
+        removePartialLine();
         appendEvent("start", 0, 0, "", 0);
         var _ = syncExecutor.scheduleWithFixedDelay(this::syncLines, 0, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -45,6 +47,23 @@ public final class AuditLog implements AutoCloseable {
             hasUnsyncedLines.set(true);
         } catch (IOException exception) {
             LOG.error("Could not append {} to the audit log: {}", line.strip(), exception.toString());
+            removePartialLine();
+        }
+    }
+
+    /** A full disk or a power loss can leave one, which would make the next line invalid too. */
+    private void removePartialLine() {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long length = file.length();
+            for (; length > 0; length--) {
+                file.seek(length - 1);
+                if (file.read() == '\n') {
+                    break;
+                }
+            }
+            file.setLength(length);
+        } catch (IOException exception) {
+            LOG.error("Could not check the last line of the audit log {}: {}", path, exception.toString());
         }
     }
 
