@@ -425,3 +425,4 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)
+- [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)

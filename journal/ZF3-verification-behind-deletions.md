@@ -26,4 +26,4 @@ not help.
 ## Cost
 
 None.
-The drain now ends, after 19 to 28 s, or 80 s on a busy machine. The heap can still fill: see [ZF5](ZF5-files-fill-the-heap.md).
+The drain now ends, after 19 to 28 s, or 80 s on a busy machine. The heap could still fill: see [ZF5](ZF5-files-fill-the-heap.md).

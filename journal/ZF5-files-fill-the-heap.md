@@ -1,4 +1,4 @@
-# ZF5: a backlog of small files fills a worker's heap (open)
+# ZF5: a backlog of small files filled a worker's heap
 
 ## Found by
 
@@ -11,19 +11,34 @@ and after about two minutes the worker ran out of heap.
 
 ## Cause
 
-Each file takes about 570 bytes of heap, which nothing counts or limits. One thread deletes replaced files, and falls behind
+Each file takes about 570 bytes of heap, which nothing counted or limited. One thread deletes replaced files, and falls behind
 writers that create thousands a second.
 
 ## Fix
 
-Open. [ZF3](ZF3-verification-behind-deletions.md) made deletions cheaper, after which the case still failed. A worker would have
-to delay or refuse writes by its file count, which was not built.
+[ZF3](ZF3-verification-behind-deletions.md) made deletions cheaper, after which the case still failed.
+
+`SegmentLimit` now refuses a write on any replica that is near [its limit](../docs/operations/sizing.md#segments). The writer repeats the
+copy for 5 s, and then fails with 53000. It may not commit without that replica, because repair would bring it the same files.
+With a heap of 160 MiB, the case stopped for good after 865 commits and 278,000 files. It now made 4,346 commits in 113 s
+without an error, at about 80,000 files.
+
+The limit alone was not enough. At 72,000 files in that heap:
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| 45 concurrent scans | None ended in 40 s | A scan's queue counts as query memory | All ended in 27 s |
+| A scan of 41 columns | With the columns' metadata behind soft references, the heap stayed full, and it did not end in 40 s | `ChunkDirectory` also bounds that cache for small segments | 2.4 s |
 
 ## Test
 
-`FileBacklogTest.refusesWritesBeforeTheirFilesFillTheHeap` is expected to fail. It builds the backlog by pausing compaction,
-until a worker with 96 MiB stops answering.
+The three tests of `FileBacklogTest` failed without the fix. They build the backlog by pausing compaction.
 
 ## Cost
 
-None.
+- Writes are refused at about a third of the files that used to fill the heap. One worker at its limit holds up the writes to all of its shards.
+- While a manager is down, replaced files stay for up to 10 minutes, so a high rate of small writes can reach the limit.
+- The share is by table, so one team with many tables can leave little for the large tables of another.
+- Repair and drains are not limited.
+- A scan of more than one small chunk per 4 KiB of heap reads their metadata again.
+- The node protocol is 7.

@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** An open segment. Thread-safe. */
-record OpenSegment(SegmentFile file, List<RowGroup> rowGroups, Deletions deletions, RowLocator locator)
+record OpenSegment(
+        SegmentFile file, List<RowGroup> rowGroups, ChunkDirectory directory, Deletions deletions, RowLocator locator)
         implements AutoCloseable {
 
     /** Takes ownership of {@code file}. */
@@ -17,22 +18,32 @@ record OpenSegment(SegmentFile file, List<RowGroup> rowGroups, Deletions deletio
             file.close();
             throw exception;
         }
-        List<RowGroup> rowGroups = new ArrayList<>();
+        List<RowGroup> rowGroups = new ArrayList<>(footer.rowGroups().size());
+        ChunkDirectory directory = new ChunkDirectory(file, footer);
         ShiftedTextCheck textCheck = footer.formatVersion() == 1 ? new ShiftedTextCheck(rowGroups) : null;
         int firstRowIndex = 0;
         for (SegmentFooter.RowGroupEntry entry : footer.rowGroups()) {
-            rowGroups.add(new RowGroup(file, footer.formatVersion(), firstRowIndex, entry, textCheck));
+            rowGroups.add(new RowGroup(
+                    file,
+                    footer.formatVersion(),
+                    firstRowIndex,
+                    entry.rowCount(),
+                    directory,
+                    rowGroups.size(),
+                    textCheck));
             firstRowIndex += entry.rowCount();
         }
         return new OpenSegment(
                 file,
                 rowGroups,
+                directory,
                 new Deletions(file, RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
                 new RowLocator(file.getId().writeId(), rowGroups));
     }
 
     @Override
     public void close() {
+        directory.releaseMemory();
         file.close();
     }
 }

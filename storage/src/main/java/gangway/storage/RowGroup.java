@@ -2,11 +2,9 @@ package gangway.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows of a segment, with one {@link Chunk} per column: the unit of work of a scan. Thread-safe. */
@@ -18,28 +16,27 @@ final class RowGroup {
 
     private final SegmentFile file;
     private final int firstRowIndex;
-    private final SegmentFooter.RowGroupEntry entry;
+    private final int rowCount;
+    private final ChunkDirectory directory;
+    private final int rowGroupIndex;
     private final int formatVersion;
     private final @Nullable ShiftedTextCheck textCheck;
-    /** The ids of the stored columns in ascending order, and the chunk of each. */
-    private final int[] columnIds;
-
-    private final AtomicReferenceArray<SoftReference<Chunk>> cachedChunks;
 
     RowGroup(
             SegmentFile file,
             int formatVersion,
             int firstRowIndex,
-            SegmentFooter.RowGroupEntry entry,
+            int rowCount,
+            ChunkDirectory directory,
+            int rowGroupIndex,
             @Nullable ShiftedTextCheck textCheck) {
         this.formatVersion = formatVersion;
         this.textCheck = textCheck;
         this.file = file;
         this.firstRowIndex = firstRowIndex;
-        this.entry = entry;
-        columnIds = Ints.toArray(entry.chunksByColumnId().keySet());
-        Arrays.sort(columnIds);
-        cachedChunks = new AtomicReferenceArray<>(columnIds.length);
+        this.rowCount = rowCount;
+        this.directory = directory;
+        this.rowGroupIndex = rowGroupIndex;
     }
 
     SegmentFile getFile() {
@@ -51,7 +48,7 @@ final class RowGroup {
     }
 
     int getRowCount() {
-        return entry.rowCount();
+        return rowCount;
     }
 
     int getBlockCount() {
@@ -68,17 +65,18 @@ final class RowGroup {
     }
 
     boolean hasChunk(int columnId) {
-        return entry.chunksByColumnId().containsKey(columnId);
+        return Arrays.binarySearch(directory.loadColumns(rowGroupIndex).columnIds(), columnId) >= 0;
     }
 
     /** Returns null if the segment was written without the column. */
     @Nullable
     Chunk findChunk(int columnId) {
-        int index = Arrays.binarySearch(columnIds, columnId);
+        ChunkDirectory.Columns columns = directory.loadColumns(rowGroupIndex);
+        int index = Arrays.binarySearch(columns.columnIds(), columnId);
         if (index < 0) {
             return null;
         }
-        SoftReference<Chunk> reference = cachedChunks.get(index);
+        SoftReference<Chunk> reference = columns.cachedChunks().get(index);
         Chunk chunk = reference == null ? null : reference.get();
         if (chunk != null) {
             return chunk;
@@ -87,17 +85,19 @@ final class RowGroup {
         if (textCheck != null && chunk.isText()) {
             textCheck.requireIntactColumn(columnId);
         }
-        cachedChunks.set(index, new SoftReference<>(chunk));
+        columns.cachedChunks().set(index, new SoftReference<>(chunk));
         return chunk;
     }
 
     /** Like {@link #findChunk}, without the cache and the check for shifted text. */
     @Nullable
     Chunk readChunk(int columnId) {
-        Extent extent = entry.chunksByColumnId().get(columnId);
-        return extent == null
+        ChunkDirectory.Columns columns = directory.loadColumns(rowGroupIndex);
+        int index = Arrays.binarySearch(columns.columnIds(), columnId);
+        return index < 0
                 ? null
-                : file.readMetadata(extent, input -> Chunk.readFrom(input, formatVersion, getRowCount()));
+                : file.readMetadata(
+                        columns.extents().get(index), input -> Chunk.readFrom(input, formatVersion, getRowCount()));
     }
 
     /** Returns the value in every row of a column that has no chunk. */
@@ -114,7 +114,7 @@ final class RowGroup {
 
     void verifyChecksums() {
         ExtentReader reader = new ExtentReader();
-        for (int columnId : entry.chunksByColumnId().keySet()) {
+        for (int columnId : directory.loadColumns(rowGroupIndex).columnIds()) {
             requireNonNull(readChunk(columnId)).visitExtents(extent -> reader.verifyExtent(this, extent));
         }
     }

@@ -1,5 +1,7 @@
 package gangway.storage;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import gangway.columnar.DiskFiles;
 import gangway.columnar.RowIdSet;
@@ -38,6 +40,9 @@ public final class SegmentStore implements AutoCloseable {
     private final int maxLoggedBytes;
     private final SegmentLog log;
     private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
+    /** Has one element for each of {@link #storedIds}. */
+    private final Multiset<Long> storedTableIds = ConcurrentHashMultiset.create();
+
     private final Map<SegmentId, OpenSegment> openSegments = new ConcurrentHashMap<>();
     private final AtomicLong maxWriteId = new AtomicLong();
     private final AtomicLong temporaryFileCount = new AtomicLong();
@@ -91,6 +96,14 @@ public final class SegmentStore implements AutoCloseable {
 
     public boolean hasSegment(SegmentId id) {
         return storedIds.contains(id);
+    }
+
+    public int countSegments() {
+        return storedIds.size();
+    }
+
+    public int countSegments(long tableId) {
+        return storedTableIds.count(tableId);
     }
 
     /** Returns the highest write id of the segments that the store has held since it was opened, or 0. */
@@ -149,7 +162,9 @@ public final class SegmentStore implements AutoCloseable {
     public void deleteSegment(SegmentId id) throws IOException {
         boolean wasLogged = log.deleteSegment(id);
         synchronized (this) {
-            storedIds.remove(id);
+            if (storedIds.remove(id)) {
+                storedTableIds.remove(id.tableId());
+            }
             if (!wasLogged) {
                 Files.deleteIfExists(getPath(id));
             }
@@ -236,9 +251,13 @@ public final class SegmentStore implements AutoCloseable {
         }
     }
 
-    private boolean addStoredId(SegmentId id) {
+    private synchronized boolean addStoredId(SegmentId id) {
         maxWriteId.accumulateAndGet(id.writeId(), Math::max);
-        return storedIds.add(id);
+        boolean isNew = storedIds.add(id);
+        if (isNew) {
+            storedTableIds.add(id.tableId());
+        }
+        return isNew;
     }
 
     private OpenSegment openSegment(SegmentId id) {

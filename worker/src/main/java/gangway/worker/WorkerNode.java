@@ -18,6 +18,7 @@ import gangway.worker.query.AuditLog;
 import gangway.worker.query.QueryRegistry;
 import gangway.worker.query.ThreadAccounting;
 import gangway.worker.replica.ReplicaMaintenance;
+import gangway.worker.replica.SegmentLimit;
 import gangway.worker.replica.SegmentTransfer;
 import gangway.worker.scheduler.CpuScheduler;
 import gangway.worker.task.DimensionCache;
@@ -69,7 +70,10 @@ public final class WorkerNode implements AutoCloseable {
         threads = new ThreadAccounting(
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);
-        transfer = new SegmentTransfer(endpoint, store);
+        transfer = new SegmentTransfer(
+                endpoint,
+                store,
+                new SegmentLimit(store, config.name(), Runtime.getRuntime().maxMemory()));
         maintenance =
                 new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation, this::mayReadTable);
 

@@ -1,25 +1,25 @@
 package gangway.tests.execution;
 
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FileBacklogTest {
+    private static final String INSERT_SQL = "INSERT INTO postings (id) SELECT generate_series(1, 2000)";
+
     /** Pausing compaction makes the backlog independent of the machine's speed. */
     @Test
-    @ExpectedToFail(value = "ZF5: nothing limits the heap for a worker's files", withExceptions = AssertionError.class)
     void refusesWritesBeforeTheirFilesFillTheHeap() throws Exception {
-        try (TestCluster cluster = TestCluster.startWithEnvironment(
-                Map.of("GANGWAY_WORKER_JAVA_OPTIONS", "-Xms64m -Xmx96m"),
-                "--managers=1",
-                "--coordinators=1",
-                "--workers=1",
-                "--worker-memory=32MB")) {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 1)) {
             cluster.executeSql(
                     "CREATE TABLE postings (id int) WITH (shards = 400) DISTRIBUTED BY (id)",
                     "CREATE TEAM IF NOT EXISTS gangway_compaction",
@@ -38,5 +38,70 @@ final class FileBacklogTest {
                     .isThrownBy(
                             () -> cluster.executeSql("SET statement_timeout = '10s'", "SELECT sum(id) FROM postings"));
         }
+    }
+
+    /** The table is wide, because the metadata of an open segment grows with the column count. */
+    @Test
+    void compactsABacklogThatHasReachedTheLimit() throws Exception {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 2)) {
+            int insertCount = insertUntilRefused(cluster, /* columnCount= */ 40);
+
+            assertThat(cluster.queryRows("SELECT count(c1) FROM postings"))
+                    .containsExactly(Integer.toString(2000 * insertCount));
+            cluster.executeSql("CREATE TABLE rates AS SELECT 1 AS id", "DELETE FROM postings WHERE id > 1000");
+            cluster.killNode("worker-1");
+            cluster.startNode("worker-1");
+            cluster.executeSql("ALTER TEAM gangway_compaction RESUME");
+
+            waitUntilAsserted(() -> assertThatNoException().isThrownBy(() -> cluster.executeSql(INSERT_SQL)));
+            assertThat(cluster.queryRows("SELECT count(c1) FROM postings"))
+                    .containsExactly(Integer.toString(1000 * insertCount + 2000));
+        }
+    }
+
+    @Test
+    void countsTheSegmentsOfEachScanAsQueryMemory() throws Exception {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 1)) {
+            insertUntilRefused(cluster, /* columnCount= */ 1);
+            String sql = IntStream.range(0, 40)
+                    .mapToObj(index -> "SELECT sum(c1) FROM postings WHERE id > " + index)
+                    .collect(Collectors.joining(" UNION ALL "));
+
+            assertThatThrownBy(() -> cluster.executeSql("SET statement_timeout = '60s'", sql))
+                    .hasMessageContaining("query memory");
+
+            cluster.executeSql("TRUNCATE postings");
+            waitUntilAsserted(() -> assertThatNoException().isThrownBy(() -> cluster.executeSql(INSERT_SQL)));
+        }
+    }
+
+    /** Returns the number of inserts that have committed. */
+    private static int insertUntilRefused(TestCluster cluster, int columnCount) throws SQLException {
+        String columns = IntStream.rangeClosed(1, columnCount)
+                .mapToObj("c%s int DEFAULT 1"::formatted)
+                .collect(Collectors.joining(", "));
+        cluster.executeSql(
+                "CREATE TABLE postings (id int, %s) WITH (shards = 400) DISTRIBUTED BY (id)".formatted(columns),
+                "CREATE TEAM IF NOT EXISTS gangway_compaction",
+                "ALTER TEAM gangway_compaction PAUSE");
+        for (int insertCount = 0; insertCount < 200; insertCount++) {
+            try {
+                cluster.executeSql(INSERT_SQL);
+            } catch (SQLException refusal) {
+                assertThat(refusal.getMessage()).contains("has too many segments");
+                assertThat(refusal.getSQLState()).isEqualTo("53000");
+                return insertCount;
+            }
+        }
+        throw new AssertionError("no insert was refused");
+    }
+
+    private static TestCluster startCluster(int workerCount) throws IOException {
+        return TestCluster.startWithEnvironment(
+                Map.of("GANGWAY_WORKER_JAVA_OPTIONS", "-Xms64m -Xmx96m"),
+                "--managers=1",
+                "--coordinators=1",
+                "--workers=" + workerCount,
+                "--worker-memory=32MB");
     }
 }

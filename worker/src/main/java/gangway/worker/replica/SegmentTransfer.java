@@ -1,5 +1,6 @@
 package gangway.worker.replica;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -14,6 +15,7 @@ import gangway.storage.SegmentStore;
 import gangway.storage.SmallSegment;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
+import gangway.worker.replica.SegmentLimit.WriteKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -43,10 +45,10 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final long PROBE_INTERVAL_MILLIS = 500;
 
     /** Asks a replica to copy segments from the sender. */
-    record CopySegments(List<SegmentId> ids) {}
+    record CopySegments(List<SegmentId> ids, WriteKind kind) {}
 
     /** Asks a replica to store segments. */
-    record StoreSegments(List<SmallSegment> segments) {}
+    record StoreSegments(List<SmallSegment> segments, WriteKind kind) {}
 
     /** The segments of a request that are now durable on the replica. */
     record DurableSegments(List<SegmentId> ids) {}
@@ -63,6 +65,7 @@ public final class SegmentTransfer implements AutoCloseable {
 
     private final RpcEndpoint endpoint;
     private final SegmentStore store;
+    private final SegmentLimit limit;
 
     /** Platform threads, because an fsync would block a carrier. Unlike {@link #copyThreads}, they wait for no peer. */
     private final ExecutorService diskThreads = createPool("segment-disk-");
@@ -70,16 +73,24 @@ public final class SegmentTransfer implements AutoCloseable {
     private final ExecutorService copyThreads = createPool("segment-copy-");
 
     /** Registers the request handlers with {@code endpoint}. */
-    public SegmentTransfer(RpcEndpoint endpoint, SegmentStore store) {
+    public SegmentTransfer(RpcEndpoint endpoint, SegmentStore store, SegmentLimit limit) {
         this.endpoint = endpoint;
         this.store = store;
+        this.limit = limit;
         endpoint.onRequest(
                 ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), diskThreads));
         endpoint.onRequest(
                 StoreSegments.class,
-                (_, request) -> storeSegments(request.segments()).thenApply(DurableSegments::new));
-        endpoint.onBlockingRequest(
-                CopySegments.class, (source, request) -> new DurableSegments(copySegments(source, request.ids())));
+                (_, request) ->
+                        storeSegments(request.segments(), request.kind()).thenApply(DurableSegments::new));
+        endpoint.onBlockingRequest(CopySegments.class, (source, request) -> {
+            limit.checkCapacity(request.ids().getFirst().tableId(), request.kind());
+            return new DurableSegments(copySegments(source, request.ids()));
+        });
+    }
+
+    public SegmentLimit getLimit() {
+        return limit;
     }
 
     /** Makes {@code file} durable and readable, and closes it. */
@@ -96,10 +107,11 @@ public final class SegmentTransfer implements AutoCloseable {
                 diskThreads);
     }
 
-    /** Makes {@code segments} durable and readable on this worker. */
-    public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments) {
+    /** Makes {@code segments} of one table durable and readable on this worker, unless its {@link SegmentLimit} refuses them. */
+    public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments, WriteKind kind) {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    limit.checkCapacity(segments.getFirst().id().tableId(), kind);
                     try {
                         store.storeSegments(segments);
                         return segments.stream().map(SmallSegment::id).toList();
@@ -110,16 +122,19 @@ public final class SegmentTransfer implements AutoCloseable {
                 diskThreads);
     }
 
-    /** Sends {@code segments} to {@code replica}, and completes with those that are durable there, possibly none. */
+    /**
+     * Sends {@code segments} to {@code replica}, and completes with those that are durable there, possibly none. It fails only if
+     * the replica's {@link SegmentLimit} refuses them.
+     */
     public CompletableFuture<List<SegmentId>> pushSegments(
-            NodeAddress replica, List<SmallSegment> segments, Duration silenceTimeout) {
-        return requestReplication(replica, new StoreSegments(segments), silenceTimeout);
+            NodeAddress replica, List<SmallSegment> segments, WriteKind kind, Duration silenceTimeout) {
+        return requestReplication(replica, new StoreSegments(segments, kind), silenceTimeout);
     }
 
     /** Like {@link #pushSegments}, for segments that the replica reads from this worker's store. */
     public CompletableFuture<List<SegmentId>> replicateSegments(
-            NodeAddress replica, List<SegmentId> ids, Duration silenceTimeout) {
-        return requestReplication(replica, new CopySegments(ids), silenceTimeout);
+            NodeAddress replica, List<SegmentId> ids, WriteKind kind, Duration silenceTimeout) {
+        return requestReplication(replica, new CopySegments(ids, kind), silenceTimeout);
     }
 
     private CompletableFuture<List<SegmentId>> requestReplication(
@@ -128,6 +143,10 @@ public final class SegmentTransfer implements AutoCloseable {
                 endpoint.request(replica, request, DurableSegments.class, REPLICATION_TIMEOUT);
         failIfSilent(replica, reply, silenceTimeout);
         return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
+            // If the write committed without this replica, repair would bring it the same segments.
+            if (SegmentLimit.isRefusal(failure)) {
+                throw new CompletionException(Throwables.getRootCause(failure));
+            }
             LOG.warn("Could not replicate segments to {}: {}", replica, failure.toString());
             return List.of();
         });

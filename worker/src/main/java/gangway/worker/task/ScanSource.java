@@ -29,16 +29,34 @@ final class ScanSource implements BatchSource {
     /** The memory that every driver gets for free covers these. */
     private static final int MAX_UNCOUNTED_COLUMN_COUNT = 100;
 
+    /** A segment's write id and its entry in the scan's queue. */
+    private static final long BYTES_PER_SEGMENT = 64;
+
+    private static final int MAX_UNCOUNTED_SEGMENT_COUNT = 4096;
+
     private final Quota memory;
+    private final long queueBytes;
     private final long cursorBytes;
     private final TableScan scan;
     private final ScanAssignment scannedShards;
     private final List<ScanCursor> cursors = new ArrayList<>();
     private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
 
-    ScanSource(SegmentStore store, Quota memory, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
+    ScanSource(
+            SegmentStore store,
+            Quota memory,
+            PlanNode.TableScan node,
+            TaskAssignment.ShardScan assignment,
+            boolean isCompaction) {
         this.memory = memory;
         cursorBytes = BYTES_PER_COLUMN * Math.max(0, node.columns().size() - MAX_UNCOUNTED_COLUMN_COUNT);
+        long segmentCount =
+                assignment.writeIds().stream().mapToLong(ids -> ids.length).sum();
+        // A compaction is the only way to reduce segmentCount, so it must not fail because of it.
+        queueBytes = isCompaction ? 0 : BYTES_PER_SEGMENT * Math.max(0, segmentCount - MAX_UNCOUNTED_SEGMENT_COUNT);
+        if (queueBytes > 0) {
+            memory.reserve(queueBytes);
+        }
         List<ShardVersion> shards = new ArrayList<>(assignment.shards().length);
         for (int index = 0; index < assignment.shards().length; index++) {
             shards.add(new ShardVersion(
@@ -79,8 +97,9 @@ final class ScanSource implements BatchSource {
 
     /** Ends the scan. */
     synchronized void releaseMemory() {
-        if (cursorBytes > 0) {
-            memory.release(cursorBytes * cursors.size());
+        long reservedBytes = queueBytes + cursorBytes * cursors.size();
+        if (reservedBytes > 0) {
+            memory.release(reservedBytes);
         }
     }
 

@@ -54,8 +54,8 @@ final class ShardWriter implements AutoCloseable {
     /** Encodes the remaining rows, and passes the segment to {@code replicator}. */
     void finishFile(SegmentReplicator replicator) {
         byteCount = encoder.finishSegment();
-        ownsFile = false;
         replicator.addSegment(id, file);
+        ownsFile = false;
     }
 
     TaskReport.ShardFile describeFile(List<Integer> durableWorkers, boolean isCompaction) {

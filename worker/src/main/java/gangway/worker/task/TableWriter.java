@@ -19,6 +19,7 @@ import gangway.rpc.query.TaskReport;
 import gangway.storage.SegmentId;
 import gangway.storage.ShardVersion;
 import gangway.storage.StoredColumn;
+import gangway.worker.replica.SegmentLimit.WriteKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -121,7 +122,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Waits until each segment is durable on each replica that is able to store it. */
     TaskReport.Write finishWrite(DriverThread driver, Map<Integer, int[]> replicasByShard) {
-        SegmentReplicator replicator = new SegmentReplicator(driver, query, services.transfer(), replicasByShard);
+        SegmentReplicator replicator =
+                new SegmentReplicator(driver, query, services.transfer(), replicasByShard, getWriteKind());
         for (ShardWriter writer : writersByShard.values()) {
             writer.finishFile(replicator);
             driver.checkpoint();
@@ -151,6 +153,13 @@ final class TableWriter implements BatchSink, AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    private WriteKind getWriteKind() {
+        if (isCompaction) {
+            return WriteKind.COMPACTION;
+        }
+        return node.operation() == PlanNode.TableWrite.Operation.DELETE ? WriteKind.DELETION : WriteKind.INSERTION;
     }
 
     /** Deletes the stored rows that {@code batch} identifies, and returns its other rows. */

@@ -158,7 +158,8 @@ public final class TaskRunner implements TaskContext {
     }
 
     private ScanSource openScan(PlanNode.TableScan node) {
-        ScanSource scan = new ScanSource(services.store(), query.getMemoryQuota(), node, getShards(node));
+        ScanSource scan = new ScanSource(
+                services.store(), query.getMemoryQuota(), node, getShards(node), assignment.isCompaction());
         synchronized (this) {
             scans.add(scan);
         }
