@@ -404,6 +404,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [YS5: `gangway.shards` omitted the repair of a dropped table's retained files](YS5-shards-omits-dropped-tables.md)
 - [YS6: the files of a manager that stopped during its catch-up were not repaired](YS6-catch-up-files-not-repaired.md)
 - [YS7: a commit counts a file that was damaged after its `fsync` (open)](YS7-commit-counts-damaged-file.md)
+- [YS6: the files of a manager that stopped during its catch-up are not repaired (open)](YS6-catch-up-files-not-repaired.md)
+- [YS7: a commit counted a file that was damaged after its `fsync`](YS7-commit-counts-damaged-file.md)
 - [YW1: A write of wide generated rows failed with 53200](YW1-generated-rows-exceed-session-memory.md)
 - [ZB1: a first row of missing values was refused as a row of units](ZB1-null-row-taken-for-units.md)
 - [ZB2: the columns >30 days and >=30 days became one](ZB2-comparison-signs-in-names.md)

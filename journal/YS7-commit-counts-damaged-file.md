@@ -1,4 +1,4 @@
-# YS7: a commit counts a file that was damaged after its `fsync` (open)
+# YS7: a commit counted a file that was damaged after its `fsync`
 
 ## Found by
 
@@ -14,14 +14,26 @@ Only the files of committed writes are reported as lost and repaired.
 
 ## Fix
 
-None has been built. [YS1](YS1-inventory-ignores-damage.md) covers damage before or during a restart. A worker could report the damaged files of
-open writes when its scrub finds them, which needs a new log record and misses a commit that comes first. Covering that too needs each
-commit to read its files again.
+Before a session's commit, `WriteVerifier` has each replica read the files again, and removes the lost copies from the commit.
+The managers' rule is unchanged: they refuse it with 40001 if fewer than two remain, and otherwise have the others repaired.
+A write that ended in the same request, less than 1 s before, is not read again. Nor are HTTP writes and compactions, which commit as they end.
+
+Reports by the scrub were rejected, because they need a new log record and miss a commit that comes first. A worker that does not answer
+still counts, or a commit would fail during a planned restart. Damage after the check, or below the page cache, is found like damage after the commit.
 
 ## Test
 
-`WorkerRestartTransactionTest.refusesAWriteWhoseFileWasTruncatedWithoutARestart` is expected to fail.
+`WorkerRestartTransactionTest.refusesAWriteWhoseFileWasTruncatedWithoutARestart` and `repairsTheOneCopyThatWasTruncatedBeforeItsCommit`
+failed without the fix. By hand, files were truncated, overwritten and deleted, and log records overwritten, on zero to three of three workers.
 
 ## Cost
 
-None.
+Median time of `COMMIT` with three workers on four shared cores:
+
+| Write | Time of the write | Before | After |
+|---|---|---|---|
+| One row | 25 ms | 4.5 ms | 8 ms |
+| 2,000 rows in 400 shards | 55 ms | 5 ms | 61 ms |
+| 3 million rows | 1.8 s | 7 ms | 103 ms |
+
+A worker that has just paused delays a commit by 2.5 s. `VerifyFiles` is new in node protocol 7.

@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerRestartTransactionTest {
     /** With two workers, a commit needs both. */
@@ -51,9 +50,6 @@ class WorkerRestartTransactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "YS7: a commit counts a file that was damaged after its fsync",
-            withExceptions = AssertionError.class)
     void refusesAWriteWhoseFileWasTruncatedWithoutARestart() throws Exception {
         try (TestCluster cluster = startCluster();
                 Connection connection = cluster.openConnection(0, "admin");
@@ -63,6 +59,25 @@ class WorkerRestartTransactionTest {
             truncateSegments(cluster);
 
             assertCommitRefused(statement);
+        }
+    }
+
+    @Test
+    void repairsTheOneCopyThatWasTruncatedBeforeItsCommit() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers=1", "--coordinators=1", "--workers=3");
+                Connection connection = cluster.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            openLargeWrite(statement);
+            truncateSegments(cluster);
+
+            statement.execute("COMMIT");
+
+            waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT state FROM gangway.shards"))
+                    .containsExactly("in_sync", "in_sync", "in_sync"));
+            cluster.killNode("worker-0");
+            cluster.killNode("worker-2");
+            assertThat(cluster.queryRows("SELECT count(DISTINCT digest) FROM charges"))
+                    .containsExactly("100000");
         }
     }
 

@@ -2,6 +2,7 @@ package gangway.coordinator.cluster;
 
 import com.google.common.collect.Lists;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.FileId;
 import gangway.control.catalog.Worker;
 import gangway.control.health.LinkTracker;
 import gangway.control.health.WorkerHealth;
@@ -12,6 +13,8 @@ import gangway.planner.cost.Costs;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
+import gangway.rpc.query.LongRequests;
+import gangway.rpc.query.VerifyFiles;
 import gangway.rpc.query.WarmUpScript;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
@@ -23,9 +26,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The addresses of workers, and the I/O behind their {@link WorkerHealth}. Thread-safe. */
 public final class WorkerDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final int CONNECTIONS_PER_TICK = 4;
 
@@ -52,6 +58,25 @@ public final class WorkerDirectory {
 
     public CompletableFuture<WorkerStatus> fetchStatus(Worker worker) {
         return endpoint.request(getAddress(worker), new WorkerStatus.Request(), WorkerStatus.class, STATUS_TIMEOUT);
+    }
+
+    /** Completes with those of {@code files} that the worker finds missing or damaged, or with none if it does not answer. */
+    public CompletableFuture<List<FileId>> findLostFiles(int workerIndex, List<FileId> files) {
+        Worker worker = catalog.get().getWorker(workerIndex);
+        if (!worker.isAlive() || findBrokenLinks(LinkTracker.MAX_TIMEOUT).contains(workerIndex)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return LongRequests.sendRequest(
+                        endpoint,
+                        getAddress(worker),
+                        new VerifyFiles(files),
+                        VerifyFiles.LostFiles.class,
+                        STATUS_TIMEOUT)
+                .thenApply(VerifyFiles.LostFiles::files)
+                .exceptionally(failure -> {
+                    LOG.warn("Could not verify the files of a commit on {}: {}", worker.getName(), failure.toString());
+                    return List.of();
+                });
     }
 
     public WorkerHealth getHealth() {

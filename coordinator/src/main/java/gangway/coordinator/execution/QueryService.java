@@ -209,6 +209,10 @@ public final class QueryService implements AutoCloseable {
         return services.workers().fetchStatus(worker);
     }
 
+    public WorkerDirectory getWorkers() {
+        return services.workers();
+    }
+
     public long getSubmissionCount() {
         return submissionCount.get();
     }

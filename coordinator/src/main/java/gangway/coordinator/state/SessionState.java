@@ -7,6 +7,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.coordinator.cluster.WriteVerifier;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import gangway.expression.SessionValues;
@@ -68,6 +69,7 @@ public final class SessionState {
                 new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
         transaction = new Transaction(
                 services.getControlPlane(),
+                new WriteVerifier(services.queries().getWorkers()),
                 cancellation,
                 memory,
                 settings,

@@ -19,6 +19,7 @@ import gangway.control.catalog.TeamSettings;
 import gangway.control.ticket.RequestRecord;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.WriteVerifier;
 import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,8 @@ public final class Transaction {
     /** How long a canceled commit may still take to report its outcome. */
     private static final Duration COMMIT_GRACE_PERIOD = Duration.ofSeconds(3);
 
+    private static final Duration MAX_UNVERIFIED_WRITE_AGE = Duration.ofSeconds(1);
+
     private static final long SAVEPOINT_BYTES = 128;
     private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
 
@@ -71,9 +75,10 @@ public final class Transaction {
             Settings settings,
             long savepointBytes) {}
 
-    private record Write(long writeId, long ticketId) {}
+    private record Write(long writeId, long ticketId, long endNanos) {}
 
     private final ControlPlane controlPlane;
+    private final WriteVerifier verifier;
     private final Cancellation cancellation;
     private final SessionMemory.Allocation allocation;
     private final SessionMemory.Allocation settingsAllocation;
@@ -107,6 +112,7 @@ public final class Transaction {
 
     Transaction(
             ControlPlane controlPlane,
+            WriteVerifier verifier,
             Cancellation cancellation,
             SessionMemory memory,
             Settings settings,
@@ -115,6 +121,7 @@ public final class Transaction {
         allocation = memory.openAllocation();
         settingsAllocation = memory.openAllocation();
         this.controlPlane = controlPlane;
+        this.verifier = verifier;
         this.cancellation = cancellation;
         this.settings = settings;
         startNextTransaction();
@@ -352,7 +359,7 @@ public final class Transaction {
         for (CatalogChange.AppendWrite write : Iterables.filter(result.changes(), CatalogChange.AppendWrite.class)) {
             requireWritePrivileges(write.tableId(), privileges);
         }
-        result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
+        result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId, System.nanoTime())));
         // All changes are applied as one commit, in which a write does not conflict with earlier ones.
         changes.addAll(result.changes());
         controlPlane.getOpenWriteTicketIds().add(ticketId);
@@ -498,15 +505,29 @@ public final class Transaction {
     /** Returns once the changes and {@code request} are durable. After an exception the caller must call {@link #fail}. */
     public void commit(@Nullable RequestRecord request) {
         if (hasChanges() || request != null) {
+            List<CatalogChange> verifiedChanges = verifyChanges();
             cancellation.throwIfCanceled();
             List<Write> committedWrites = List.copyOf(writes);
             // From here on the commit command decides the outcome of the writes, so they must not be aborted.
             truncateWrites(0);
             awaitCommit(
-                    controlPlane.commitTransaction(getChanges(), listWriteIds(committedWrites), request),
+                    controlPlane.commitTransaction(verifiedChanges, listWriteIds(committedWrites), request),
                     committedWrites);
         }
         startNextTransaction();
+    }
+
+    /** Returns the changes without the lost copies of their files. It skips the writes that this request has only just stored. */
+    private List<CatalogChange> verifyChanges() {
+        long nowNanos = System.nanoTime();
+        Set<Long> writeIds = writes.stream()
+                .filter(write -> !cancellation.isActiveSince(write.endNanos())
+                        || nowNanos - write.endNanos() > MAX_UNVERIFIED_WRITE_AGE.toNanos())
+                .map(Write::writeId)
+                .collect(Collectors.toSet());
+        return writeIds.isEmpty()
+                ? getChanges()
+                : cancellation.awaitFuture(verifier.verifyWrites(getChanges(), writeIds));
     }
 
     private void awaitCommit(CompletableFuture<Catalog> commit, List<Write> committedWrites) {

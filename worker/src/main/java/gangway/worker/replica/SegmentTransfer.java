@@ -6,9 +6,10 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.FileId;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.LongRequests;
 import gangway.rpc.query.ReadChunk;
 import gangway.rpc.query.ReadChunk.Chunk;
-import gangway.rpc.query.WorkerStatus;
+import gangway.rpc.query.VerifyFiles;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
@@ -41,8 +42,6 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentTransfer.class);
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int THREADS_PER_POOL = 8;
-    private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
-    private static final long PROBE_INTERVAL_MILLIS = 500;
 
     /** Asks a replica to copy segments from the sender. */
     record CopySegments(List<SegmentId> ids, WriteKind kind) {}
@@ -83,6 +82,7 @@ public final class SegmentTransfer implements AutoCloseable {
                 StoreSegments.class,
                 (_, request) ->
                         storeSegments(request.segments(), request.kind()).thenApply(DurableSegments::new));
+        endpoint.onBlockingRequest(VerifyFiles.class, (_, request) -> findLostFiles(request));
         endpoint.onBlockingRequest(CopySegments.class, (source, request) -> {
             limit.checkCapacity(request.ids().getFirst().tableId(), request.kind());
             return new DurableSegments(copySegments(source, request.ids()));
@@ -140,8 +140,7 @@ public final class SegmentTransfer implements AutoCloseable {
     private CompletableFuture<List<SegmentId>> requestReplication(
             NodeAddress replica, Object request, Duration silenceTimeout) {
         CompletableFuture<DurableSegments> reply =
-                endpoint.request(replica, request, DurableSegments.class, REPLICATION_TIMEOUT);
-        failIfSilent(replica, reply, silenceTimeout);
+                LongRequests.sendRequest(endpoint, replica, request, DurableSegments.class, silenceTimeout);
         return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
             // If the write committed without this replica, repair would bring it the same segments.
             if (SegmentLimit.isRefusal(failure)) {
@@ -189,20 +188,22 @@ public final class SegmentTransfer implements AutoCloseable {
         diskThreads.close();
     }
 
-    /** A copy may take long, so the replica is probed meanwhile, and only its silence ends the wait. */
-    private void failIfSilent(NodeAddress replica, CompletableFuture<?> reply, Duration timeout) {
-        CompletableFuture.delayedExecutor(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-                .execute(() -> {
-                    try {
-                        if (!reply.isDone()) {
-                            endpoint.request(replica, new WorkerStatus.Request(), WorkerStatus.class, timeout)
-                                    .join();
-                            failIfSilent(replica, reply, timeout);
-                        }
-                    } catch (CompletionException exception) {
-                        reply.completeExceptionally(exception);
-                    }
-                });
+    /** Submits one file at a time, so that a large transaction does not occupy the disk threads. */
+    private VerifyFiles.LostFiles findLostFiles(VerifyFiles request) {
+        return new VerifyFiles.LostFiles(request.files().stream()
+                .filter(file -> !CompletableFuture.supplyAsync(() -> isIntact(file), diskThreads)
+                        .join())
+                .toList());
+    }
+
+    private boolean isIntact(FileId file) {
+        try {
+            store.verifySegment(ReplicaMaintenance.toSegmentId(file));
+            return true;
+        } catch (UnreadableSegmentException exception) {
+            LOG.warn("Found a damaged file of an open write: {}", exception.getMessage());
+            return false;
+        }
     }
 
     private List<SegmentId> copySegments(NodeAddress source, List<SegmentId> ids) throws InterruptedException {
