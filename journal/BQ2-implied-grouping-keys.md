@@ -24,12 +24,15 @@ Three kinds of difference remain. Each decides only whether an expression reads 
 |---|---|---|
 | PostgreSQL's planner simplifies a key, and then does not find it. | Under `ROLLUP (coalesce(2, k))`, its total has NULL for the key and 3 for the key plus 1. | Not imitated: that takes its constant folding. |
 | Its answer depends on the plan. | `EXISTS (… WHERE x = length(s))` reads the key `length(s)`, but not with `OFFSET 0`. | Gangway always gives the second answer. |
-| Only one system takes two spellings for equal, and the columns are keys too. | `v = 'a'` under `ROLLUP (v, v::text)`; a negation that is spelled in two ways inside a subquery. | Open: the analyzed form has no such cast, and no marks inside a subquery. |
+| Only one system takes two spellings for equal, and the columns are keys too. | A negation inside or beside a subquery; a cast of a constant, or to its own type; a window that sorts by an uncorrelated key; `f::numeric(8,1)`, which in PostgreSQL contains `f::numeric`. | Open: the analyzed form lacks these distinctions. Without the columns as keys, a cast can give 42803. |
+
+The first fix read the key `v::text` for only one operand of `nullif(v, v)`, and missed a key beside `NOT` of a grouped column.
+Further generated queries showed both, and both are fixed.
 
 ## Test
 
-Every query of `implied_grouping_keys.slt` differed from PostgreSQL without the fix.
-`SqlDifferenceTest.comparisonReadsTheTextKeyOfAGroupedVarchar` is expected to fail.
+Every query of `implied_grouping_keys.slt` differed from PostgreSQL without the fix, or with only the first.
+`SqlDifferenceTest.subqueryWithAnotherNegationIsNoRepetitionOfAKey` is expected to fail.
 
 ## Cost
 

@@ -136,6 +136,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ2: more constructs read a key that equals a part of their expansion (partly open)](BQ2-implied-grouping-keys.md)
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
 - [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
+- [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
 - [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
 - [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)
@@ -374,7 +375,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [XO4: a drain that left one worker deleted the only good copy of a segment](XO4-drain-deletes-the-only-good-copy.md)
 - [XO5: `pg_dump --schema-only` failed on every cluster](XO5-dump-of-system-tables.md)
 - [XO6: Exported views lost their column names, or could not be loaded](XO6-exported-view-names.md)
-- [XO7: A view bound only one copy of a repeated time literal (open for stored views)](XO7-repeated-literal-of-a-view.md)
+- [XO7: A view bound only one copy of a repeated time literal](XO7-repeated-literal-of-a-view.md)
 - [XO8: A view that named `pg_temp.t` could not be read](XO8-view-names-pg-temp.md)
 - [XQ1: GROUP BY on the merged key of a full join returned a group several times](XQ1-groups-of-merged-key.md)
 - [XQ2: Conditions were expanded before they were matched with grouping keys](XQ2-conditions-and-grouping-keys.md)

@@ -20,15 +20,16 @@ pg_dump writes no column list, because PostgreSQL puts the names in the query, a
 If the view's column names differ from its query's, the text is `SELECT names FROM (…) query (names)`. Editing the select list
 was rejected unbuilt: `ORDER BY` and `GROUP BY` may use the old names, and `*` and `VALUES` have no item to edit.
 
-A qualifier `schema.table` becomes the table's alias. That is a generated name if two tables have the same name. If the name
-is also used in another way, as a column, an alias or a bare whole-row reference, or without a schema beside a second table of that name,
-the qualifier stays and the reload still fails with an error: dropping the schema could make it read another item.
+A qualifier `schema.table` becomes the table's alias. The first fix found the qualifiers among the tokens, and left them if the name was
+also a column or an alias. `ReferenceRecorder` now records each name that resolves to the table. If another item could capture one,
+or has the same name, the table gets a generated alias.
 
 ## Test
 
 `ViewTextTest.exportedTextRecreatesTheView` and `exportsTheWrittenTextIfItHasTheColumnNames`.
-`exportsASchemaQualifierBesideAnEqualAlias` is expected to fail.
+`exportsASchemaQualifierBesideAnEqualAlias` failed with the first fix.
 
 ## Cost
 
 Showing a definition now always analyzes the view. `pg_views` and `information_schema.views` do so only if the query reads that column.
+If a subquery casts the whole row of a table with a generated alias, and the outer query uses that column's implicit name, the name changes.

@@ -1,4 +1,4 @@
-# XO7: A view bound only one copy of a repeated time literal (open for stored views)
+# XO7: A view bound only one copy of a repeated time literal
 
 ## Found by
 
@@ -28,15 +28,22 @@ A search for other dropped copies found four more, where a literal gets its type
 While a text is bound or exported, the key is also analyzed as it was written. Coercions are recorded from every subquery, and
 from the arguments of a call before equal calls are merged. A select list keeps the identity of each untyped literal.
 
-Views that are already stored stay as they are, and no repair was built. As in [KQ3](KQ3-unbound-literals-of-old-views.md), the
-creator's time zone was not recorded. The value would have to be taken from the bound copy, and with two such keys, say for
-two consecutive days, the text does not tell which copy that is. [The upgrade guide](../docs/operations/upgrade.md#recreate-views-and-defaults)
-says how to recreate them.
+For a view that is already stored, `RepeatedLiterals` repairs the text whenever it is analyzed or exported. That was first thought
+impossible, because the creator's time zone was not recorded. But the bound copy shows the written local time beside the offset, so it
+identifies its unbound copy, also among keys for consecutive days. Literals that depend on the session are replaced only if each has one such copy.
+
+A literal such as `'today'` or `'13/02/2024'` has no fixed local time. If a key differs from a select list item only by such literals,
+reading the view is error 55000, whose hint says to recreate it. Elsewhere such a copy still follows the reader, as in
+[KQ3](KQ3-unbound-literals-of-old-views.md), or gives the error of the table above.
 
 ## Test
 
-`ViewTextTest.bindsTheTimeLiteralsOfEachRepetition`. `AnalyzerTest.viewFromAnEarlierReleaseMatchesItsRepeatedKey` is expected to fail.
+`ViewTextTest.bindsTheTimeLiteralsOfEachRepetition`. In `AnalyzerTest`, `viewFromAnEarlierReleaseMatchesItsRepeatedKey`, which failed
+without the repair, `repairsOnlyTheUnboundCopyOfAStoredLiteral` and `refusesAStoredKeyWhoseValueIsUnknown`. Of nine affected views that 0.4.0
+had stored, seven are right after an upgrade, and those with `'today'` and `'yesterday'` give the error.
 
 ## Cost
 
-`CREATE VIEW` analyzes a repeated key twice, and visits each subquery once more. Queries do no more analysis.
+`CREATE VIEW` analyzes a repeated key twice, and visits each subquery once more. The text of a view is parsed twice, and analyzed twice
+if it has a `timestamptz` literal. A view from before 0.3.0 cannot be told apart. If it has a time both with and without an offset, the second
+takes that offset. If it has an unselected key that differs from an item only by a literal such as `'today'`, it gives the error.

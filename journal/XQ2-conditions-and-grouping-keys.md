@@ -33,7 +33,7 @@ Equating every cast was wrong for `length(h)` of a `char(n)`, where PostgreSQL h
 ## Test
 
 `condition_grouping_keys.slt`, which also runs on PostgreSQL, and of which 11 queries failed while the fix was inactive.
-`SqlDifferenceTest.acceptsAnotherSpellingOfAGroupKey` covers the other spellings. Eight queries of `cast_grouping_keys.slt`
+`SqlDifferenceTest.acceptsAnotherSpellingOfAGroupKey` covers the other spellings. Nine queries of `cast_grouping_keys.slt`
 failed without the fix of casts.
 
 ## Cost

@@ -212,13 +212,13 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BQ2: a comparison of a varchar has no implicit cast",
-            withExceptions = AssertionError.class)
-    void comparisonReadsTheTextKeyOfAGroupedVarchar() throws SQLException {
+    @ExpectedToFail(value = "BQ2: the negations of a subquery are normalized", withExceptions = AssertionError.class)
+    void subqueryWithAnotherNegationIsNoRepetitionOfAKey() throws SQLException {
         client.assertRows(
-                "SELECT coalesce(v = 'a', false) FROM (VALUES ('a'::varchar)) t (v) GROUP BY v, ROLLUP (v::text) ORDER BY 1",
+                "SELECT (SELECT NOT (id > 1)) FROM orders GROUP BY id, ROLLUP ((SELECT id <= 1)) ORDER BY 1",
                 "f",
+                "f",
+                "t",
                 "t");
     }
 

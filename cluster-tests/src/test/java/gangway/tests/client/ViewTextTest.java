@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stored text of a view, and the text that {@code pg_get_viewdef} exports, mean what its query meant. */
 class ViewTextTest extends ClientTestBase {
@@ -69,6 +68,17 @@ class ViewTextTest extends ClientTestBase {
                 "AS SELECT id FROM customers; ALTER VIEW report RENAME id TO \"select\"",
                 "AS SELECT (SELECT max(id) FROM orders), count(*) FROM customers GROUP BY (SELECT max(id) FROM orders)",
                 "AS SELECT sales.customers.region, customers.id FROM customers; ALTER TABLE customers RENAME region TO area",
+                """
+                AS SELECT (SELECT sales.customers.region + customers.region FROM (SELECT 1 region) customers) a, customers.id
+                FROM customers; ALTER TABLE customers RENAME region TO area""",
+                """
+                AS SELECT customers::text, *, (SELECT ROW(sales.customers.*) = (1, 10) FROM (SELECT 1) customers) a FROM customers;
+                ALTER TABLE customers RENAME region TO area""",
+                """
+                AS SELECT sales.customers.region, count(customers) FROM customers GROUP BY sales.customers.region;
+                ALTER TABLE customers RENAME TO clients""",
+                "AS SELECT count(*) FROM customers, archive.customers; ALTER TABLE customers RENAME TO clients",
+                "AS SELECT region, clients.id FROM customers, orders clients; ALTER TABLE customers RENAME TO clients",
                 "AS SELECT gangway.sales.customers.* FROM customers; ALTER TABLE customers RENAME TO clients",
                 "AS SELECT sales.customers.*, to_jsonb(sales.customers.*) -> 'id' j FROM customers; ALTER TABLE customers ADD n int",
                 """
@@ -88,13 +98,21 @@ class ViewTextTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "XO6: the qualifier keeps its schema", withExceptions = SQLException.class)
     void exportsASchemaQualifierBesideAnEqualAlias() throws SQLException {
         client.execute(
                 "CREATE VIEW report AS SELECT max(sales.customers.region) AS customers FROM customers",
                 "ALTER TABLE customers RENAME region TO area");
 
         client.assertRows(readDefinition("report"), "20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET search_path = archive, sales", "CREATE TEMP TABLE customers AS SELECT 7 AS region"})
+    void qualifiesAShadowedRelation(String statement) throws SQLException {
+        client.execute(
+                "CREATE VIEW report AS SELECT 'customers'::regclass::int AS id, region FROM customers", statement);
+
+        assertThat(readDefinition("report")).contains("'sales.customers'::regclass", "FROM sales.customers");
     }
 
     @Test

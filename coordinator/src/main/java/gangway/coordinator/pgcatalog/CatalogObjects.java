@@ -62,7 +62,10 @@ record CatalogObjects(ScanRequest request) {
                     new SettingValue(name, requireNonNull(request.settings().apply(name))).parseIdentifiers();
             return isReadable() && relation instanceof ViewDefinition view
                     ? StoredTexts.formatCurrentQuery(
-                            view, request::findRelation, Identifiers::quoteIfNeeded, searchPath)
+                            view,
+                            request::findRelation,
+                            Identifiers::quoteIfNeeded,
+                            other -> searchPath.contains(other.schema()) && !request.isShadowed(other))
                     : null;
         }
 

@@ -88,7 +88,7 @@ public final class CatalogView implements RelationResolver {
     }
 
     public ScanRequest createScanRequest() {
-        return new ScanRequest(access, virtualTables, settings::findValue, Map.of(), Set.of());
+        return new ScanRequest(access, virtualTables, settings::findValue, searchPath, Map.of(), Set.of());
     }
 
     @Override

@@ -92,6 +92,11 @@ public record ViewDefinition(
                 id, name, newColumns, querySql, searchPath, dependencies, originalNames, originalColumnNames);
     }
 
+    public ViewDefinition withQuerySql(String newQuerySql) {
+        return new ViewDefinition(
+                id, name, columns, newQuerySql, searchPath, dependencies, originalNames, originalColumnNames);
+    }
+
     /** Returns this view after a relation, which may be the view itself, is renamed. */
     public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
         UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;

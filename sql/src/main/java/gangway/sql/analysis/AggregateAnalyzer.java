@@ -54,7 +54,7 @@ final class AggregateAnalyzer {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
-        Namespace.Table table = scope.findWholeRow(call.arguments().getFirst());
+        Namespace.Table table = scope.findWholeRow(call.arguments().getFirst(), context.references);
         if (table != null && !call.isDistinct()) {
             return List.of(table.rowMarker());
         }

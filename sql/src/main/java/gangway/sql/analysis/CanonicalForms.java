@@ -1,5 +1,6 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
@@ -14,6 +15,8 @@ import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** The forms in which two spellings of an expression are equal. They are only compared, never evaluated. */
@@ -38,13 +41,14 @@ final class CanonicalForms {
     private static Expression normalizeOperands(Expression expression) {
         Expression node = Expressions.mapChildren(
                 expression,
-                operand -> isOmittedCast(expression, operand) ? normalizeOperands(operand) : createStrictForm(operand));
+                operand -> isOmittedCast(expression, operand)
+                        ? normalizeOperands(operand)
+                        : createStrictForm(addTextCast(expression, operand)));
         return switch (node) {
             case InList in
             when in.members().size() == 1 ->
-                removeOperandCasts(new Comparison(
-                        ComparisonOperator.EQUAL, in.operand(), in.members().getFirst()));
-            case Comparison _, InList _, Expression.ArrayComparison _ -> removeOperandCasts(node);
+                new Comparison(
+                        ComparisonOperator.EQUAL, in.operand(), in.members().getFirst());
             case Expression.And _, Expression.Or _ -> WrittenConditions.flattenChain(node);
             default -> removeScale(node);
         };
@@ -89,9 +93,25 @@ final class CanonicalForms {
         return isExplicit && operand.type().precision() != DataType.UNSPECIFIED ? node : operand;
     }
 
-    /** A comparison reads a {@code varchar} as {@code text} without an implicit cast. */
-    private static Expression removeOperandCasts(Expression comparison) {
-        return Expressions.mapChildren(comparison, CanonicalForms::removeVarcharCast);
+    /** Adds PostgreSQL's implicit cast to {@code operand} if {@code parent} compares it as {@code text} without one. */
+    static Expression addTextCast(Expression parent, Expression operand) {
+        TypeKind kind = operand.type().kind();
+        boolean isComparison = parent instanceof Comparison
+                || parent instanceof InList
+                || parent instanceof Expression.ArrayComparison
+                || (parent instanceof Call call && call.getName().equals("nullif"));
+        if ((kind != TypeKind.VARCHAR && kind != TypeKind.CHAR)
+                || !isComparison
+                || Expressions.getColumnIndexes(operand).isEmpty()) {
+            return operand;
+        }
+        List<TypeKind> kinds = Lists.transform(
+                Expressions.getChildren(parent),
+                child -> Objects.requireNonNullElse(child.type().elementType(), child.type())
+                        .kind());
+        return kinds.contains(TypeKind.TEXT) || !kinds.contains(TypeKind.CHAR)
+                ? new Cast(operand, DataType.TEXT, true)
+                : operand;
     }
 
     private static Expression removeVarcharCast(Expression node) {

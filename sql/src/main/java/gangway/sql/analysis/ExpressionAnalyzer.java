@@ -255,7 +255,7 @@ final class ExpressionAnalyzer {
     }
 
     private Expression resolveNullTest(NullTest test) {
-        Namespace.Table table = scope.findWholeRow(test.operand());
+        Namespace.Table table = scope.findWholeRow(test.operand(), context.references);
         List<Expression> fields = table == null ? analyzeRow(test.operand()) : readWholeRow(table);
         return Expressions.combineConjuncts(fields.stream()
                 .<Expression>map(field -> test.isNegated()
@@ -266,8 +266,8 @@ final class ExpressionAnalyzer {
 
     private Expression resolveDistinctTest(DistinctTest test) {
         String symbol = ComparisonOperator.DISTINCT.getSymbol();
-        Namespace.Table left = scope.findWholeRow(test.left());
-        Namespace.Table right = scope.findWholeRow(test.right());
+        Namespace.Table left = scope.findWholeRow(test.left(), context.references);
+        Namespace.Table right = scope.findWholeRow(test.right(), context.references);
         if (left == null || right == null) {
             return resolveOperator(symbol, List.of(test.left(), test.right()));
         }

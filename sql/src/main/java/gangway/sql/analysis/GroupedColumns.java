@@ -94,12 +94,7 @@ final class GroupedColumns {
                 && !(hasSubqueryKey && !context.findSourceIds(expression).isEmpty())) {
             return expression;
         }
-        Expression key = keys.get(expression);
-        if (key == null
-                && (parent == null
-                        || !CanonicalForms.isOmittedCast(WrittenConditions.removeMarker(parent), expression))) {
-            key = strictKeys.findKey(expression);
-        }
+        Expression key = findWrittenKey(expression, parent == null ? null : WrittenConditions.removeMarker(parent));
         if (key != null) {
             return key;
         }
@@ -118,10 +113,26 @@ final class GroupedColumns {
         return key != null ? key : rewritten;
     }
 
+    /** Looks up {@code operand} with the implicit cast that it has in PostgreSQL. */
+    private @Nullable Expression findWrittenKey(Expression operand, @Nullable Expression parent) {
+        Expression cast = parent == null ? operand : CanonicalForms.addTextCast(parent, operand);
+        Expression key = cast.type().equals(operand.type()) ? null : strictKeys.findKey(cast);
+        if (key == null) {
+            key = keys.get(operand);
+        }
+        return key != null || (parent != null && CanonicalForms.isOmittedCast(parent, operand))
+                ? key
+                : strictKeys.findKey(operand);
+    }
+
     /** PostgreSQL merges no {@code NOT} into a condition that is a key itself. */
-    private static boolean hasNegatedKey(Expression rewritten) {
+    private boolean hasNegatedKey(Expression rewritten) {
         return Expressions.containsNode(
-                rewritten, node -> node instanceof Expression.Not not && not.operand() instanceof ColumnReference);
+                rewritten,
+                node -> node instanceof Expression.Not not
+                        && keys.entrySet().stream()
+                                .anyMatch(key -> key.getValue().equals(not.operand())
+                                        && !(key.getKey() instanceof ColumnReference)));
     }
 
     private boolean hasInputColumn(Expression expression) {

@@ -69,7 +69,8 @@ final class JsonAnalyzer {
     private Expression aggregateArray(FunctionCall call, Expression value) {
         boolean isArray = value.type().kind() == TypeKind.ARRAY;
         SqlExpression argument = call.arguments().getFirst();
-        boolean breaksLines = isArray || argument instanceof RowValue || scope.findWholeRow(argument) != null;
+        boolean breaksLines =
+                isArray || argument instanceof RowValue || scope.findWholeRow(argument, context.references) != null;
         Expression element =
                 isArray ? FunctionRegistry.resolveFunction("to_json", List.of(value)) : Literals.resolveUnknown(value);
         return FunctionRegistry.resolveFunction(

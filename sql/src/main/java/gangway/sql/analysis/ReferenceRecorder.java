@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expressions;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.FromItem;
@@ -32,6 +33,15 @@ final class ReferenceRecorder {
     /** A {@code regclass} literal in the text of {@code view}, which is null for a text that is not stored yet. */
     record RegclassLiteral(@Nullable ViewDefinition view, int position, Relation relation) {}
 
+    /**
+     * A name in an expression of {@code view} that refers to a table without an alias.
+     *
+     * @param partCount the number of parts that name the table
+     * @param needsSchema whether the last of those alone would be ambiguous or name another item
+     */
+    record TableUse(ViewDefinition view, QualifiedName table, int position, int partCount, boolean needsSchema) {}
+
+    private final List<TableUse> tableUses = new ArrayList<>();
     private final List<RegclassLiteral> regclassLiterals = new ArrayList<>();
     private final List<StarExpansion> starExpansions = new ArrayList<>();
     private final List<TableRead> tableReads = new ArrayList<>();
@@ -43,8 +53,11 @@ final class ReferenceRecorder {
 
     private final Map<Integer, Cast> sessionLiterals = new HashMap<>();
     private boolean isRecording;
+    private @Nullable ViewDefinition literalSource;
 
-    void startRecording() {
+    /** Literals are recorded from the text of {@code view}, which is null for a text that is not stored yet. */
+    void startRecording(@Nullable ViewDefinition view) {
+        literalSource = view;
         isRecording = true;
     }
 
@@ -55,9 +68,12 @@ final class ReferenceRecorder {
     void recordExpression(Scope scope, SqlExpression syntax, Expression value) {
         if (isRecording) {
             switch (syntax) {
-                case SqlExpression.ColumnName _ -> referencedValues.add(value);
+                case SqlExpression.ColumnName(List<String> parts, int position) -> {
+                    referencedValues.add(value);
+                    recordTableUse(scope, parts.subList(0, parts.size() - 1), position);
+                }
                 case SqlExpression.Literal literal
-                when scope.view() == null -> literalPositions.put(value, literal.position());
+                when Objects.equals(scope.view(), literalSource) -> literalPositions.put(value, literal.position());
                 default -> recordCoercions(value);
             }
         }
@@ -83,6 +99,29 @@ final class ReferenceRecorder {
         }
     }
 
+    /** Records the table that {@code qualifier} names, unless that is empty. */
+    void recordTableUse(Scope scope, List<String> qualifier, int position) {
+        if (!isRecording || scope.view() == null || qualifier.isEmpty()) {
+            return;
+        }
+        Namespace.Table table = scope.resolveTable(qualifier);
+        if (table.schema() != null) {
+            boolean needsSchema = !scope.findTables(List.of(table.name())).equals(List.of(table));
+            tableUses.add(new TableUse(
+                    scope.view(),
+                    new QualifiedName(table.schema(), table.name()),
+                    position,
+                    qualifier.size(),
+                    needsSchema));
+        }
+    }
+
+    List<TableUse> getTableUses(ViewDefinition view, QualifiedName originalName) {
+        return tableUses.stream()
+                .filter(use -> use.view.id() == view.id() && use.table.equals(originalName))
+                .toList();
+    }
+
     void recordWholeRow(List<Expression> values) {
         if (isRecording) {
             wholeRows.add(values);
@@ -90,6 +129,7 @@ final class ReferenceRecorder {
     }
 
     void recordStar(Scope scope, SqlExpression.Star star, Namespace namespace) {
+        recordTableUse(scope, star.qualifier(), star.position());
         if (isRecording && scope.view() != null) {
             starExpansions.add(new StarExpansion(scope.view(), star, namespace));
         }

@@ -35,7 +35,7 @@ final class RowAnalyzer {
             SqlExpression expression,
             Function<SqlExpression, Expression> fieldAnalyzer) {
         if (!(expression instanceof SqlExpression.RowValue row)) {
-            Namespace.Table table = scope.findWholeRow(expression);
+            Namespace.Table table = scope.findWholeRow(expression, context.references);
             if (table == null) {
                 return null;
             }
@@ -48,6 +48,9 @@ final class RowAnalyzer {
                     ? Field.getValues(Field.selectVisible(
                             scope.resolveTable(star.qualifier()).fields()))
                     : List.of(fieldAnalyzer.apply(field));
+            if (field instanceof SqlExpression.Star star) {
+                context.references.recordTableUse(scope, star.qualifier(), star.position());
+            }
             context.references.recordColumns(values);
             values.forEach(value -> fields.add(new Field("f" + (fields.size() + 1), value)));
         }

@@ -105,15 +105,17 @@ record Scope(
     }
 
     /** Returns the table if {@code expression} is {@code table.*}, or a table name that no column hides. */
-    Namespace.@Nullable Table findWholeRow(SqlExpression expression) {
-        return switch (expression) {
-            case SqlExpression.Star star when !star.qualifier().isEmpty() -> resolveTable(star.qualifier());
+    Namespace.@Nullable Table findWholeRow(SqlExpression expression, ReferenceRecorder references) {
+        List<String> qualifier = switch (expression) {
+            case SqlExpression.Star star -> star.qualifier();
             case SqlExpression.ColumnName(List<String> parts, int _)
             when parts.size() == 1
                     && findColumnScope(parts.getFirst()) == null
-                    && findTables(parts).stream().anyMatch(table -> !table.isScalar()) -> resolveTable(parts);
-            default -> null;
+                    && findTables(parts).stream().anyMatch(table -> !table.isScalar()) -> parts;
+            default -> List.of();
         };
+        references.recordTableUse(this, qualifier, expression.position());
+        return qualifier.isEmpty() ? null : resolveTable(qualifier);
     }
 
     private @Nullable Scope findColumnScope(String name) {
@@ -134,7 +136,7 @@ record Scope(
         return matches.getFirst();
     }
 
-    private List<Namespace.Table> findTables(List<String> qualifier) {
+    List<Namespace.Table> findTables(List<String> qualifier) {
         Predicate<Namespace.Table> isMatch = table -> table.matchesQualifier(qualifier);
         Scope owner = findScope(scope -> scope.namespace.tables().stream().anyMatch(isMatch));
         return owner == null

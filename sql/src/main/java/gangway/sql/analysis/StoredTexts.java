@@ -10,9 +10,11 @@ import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
@@ -22,8 +24,10 @@ import gangway.sql.syntax.SqlEditor;
 import gangway.sql.syntax.SqlExpression;
 import gangway.sql.syntax.SqlParser;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +39,12 @@ public final class StoredTexts {
     private final AnalysisContext context;
 
     private StoredTexts(Function<QualifiedName, @Nullable Relation> relations) {
+        this(relations, null);
+    }
+
+    private StoredTexts(Function<QualifiedName, @Nullable Relation> relations, @Nullable ViewDefinition literalSource) {
         context = new AnalysisContext(null, relations, new ParameterCollector(List.of(), null));
-        context.references.startRecording();
+        context.references.startRecording(literalSource);
     }
 
     /** Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}. */
@@ -82,8 +90,30 @@ public final class StoredTexts {
     public static Set<Integer> findReferencedColumnIds(
             ViewDefinition view, Relation relation, Function<QualifiedName, @Nullable Relation> relations) {
         StoredTexts texts = new StoredTexts(relations);
-        texts.analyzeView(view);
+        texts.analyzeView(RepeatedLiterals.repairView(view, relations));
         return texts.context.references.getReferencedColumnIds(view, relation);
+    }
+
+    /** Returns the literals of the view's own text that a reader's session parses, by position, up to the first error. */
+    static Map<Integer, Expression.Cast> findSessionLiterals(
+            ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
+        // Inner views count as tables, because each level would otherwise double the analysis.
+        StoredTexts texts = new StoredTexts(
+                name -> {
+                    Relation relation = relations.apply(name);
+                    return relation instanceof ViewDefinition inner
+                            ? new TableDefinition(
+                                    inner.id(), inner.name(), inner.columns(), new Distribution.Replicated())
+                            : relation;
+                },
+                view);
+        try {
+            texts.analyzeView(view);
+        } catch (SqlException _) {
+            // The caller's own analysis reports an error that the literals did not cause.
+            texts.recordSubqueryCoercions();
+        }
+        return texts.context.references.getSessionLiterals();
     }
 
     /** Returns the result types of the view's query. They differ from its columns' if an earlier release had other type rules. */
@@ -95,26 +125,27 @@ public final class StoredTexts {
                         .toList();
     }
 
-    /** Returns a query that means now what the view's query meant when it was created, and has the view's column names. */
+    /**
+     * Returns a query that means now what the view's query meant when it was created, and has the view's column names.
+     *
+     * @param isVisible whether the reader finds a relation without its schema
+     */
     public static String formatCurrentQuery(
-            ViewDefinition view,
+            ViewDefinition storedView,
             Function<QualifiedName, @Nullable Relation> relations,
             UnaryOperator<String> identifierQuoter,
-            List<String> searchPath) {
-        ViewFormatter formatter = new ViewFormatter(view, identifierQuoter, searchPath);
+            Predicate<QualifiedName> isVisible) {
         StoredTexts texts = new StoredTexts(relations);
+        ViewDefinition view;
         List<Field> fields;
         try {
+            view = RepeatedLiterals.repairView(storedView, relations);
             fields = texts.analyzeView(view).fields();
         } catch (SqlException _) {
             // The owner of an invalid view needs its text to repair it.
-            return view.querySql();
+            return storedView.querySql();
         }
-        boolean isUnchanged = view.dependencies().stream()
-                .map(relations)
-                .allMatch(relation -> relation == null || formatter.isUnchanged(relation));
-        return formatter.applyColumnNames(
-                isUnchanged ? view.querySql() : formatter.formatQuery(texts.context.references), fields);
+        return new ViewFormatter(view, texts.context.references, identifierQuoter, isVisible).formatQuery(fields);
     }
 
     private AnalyzedQuery analyzeView(ViewDefinition view) {
@@ -125,7 +156,12 @@ public final class StoredTexts {
         AnalyzedQuery result =
                 new QueryAnalyzer(context).analyzeTypedQuery((Query) SqlParser.parseStatement(sql), scope);
         recordCoercions(result.node());
-        // The result has only one of several equivalent subqueries.
+        recordSubqueryCoercions();
+        return result;
+    }
+
+    /** The analyzed query has only one of several equivalent subqueries. */
+    private void recordSubqueryCoercions() {
         for (Subquery subquery : context.subqueries.values()) {
             switch (subquery) {
                 case Subquery.SingleRow row -> recordCoercions(row.query());
@@ -133,7 +169,6 @@ public final class StoredTexts {
                 case Subquery.SharedValue _ -> {}
             }
         }
-        return result;
     }
 
     private void recordCoercions(QueryNode query) {

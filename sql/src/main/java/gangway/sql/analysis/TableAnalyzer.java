@@ -191,8 +191,10 @@ final class TableAnalyzer {
     private AnalyzedQuery expandView(ViewDefinition view) {
         AnalyzedQuery result;
         try {
+            ViewDefinition repaired = RepeatedLiterals.repairView(view, context.relations);
             result = new QueryAnalyzer(context)
-                    .analyzeTypedQuery((Query) SqlParser.parseStatement(view.querySql()), Scope.createRoot(view));
+                    .analyzeTypedQuery(
+                            (Query) SqlParser.parseStatement(repaired.querySql()), Scope.createRoot(repaired));
             rejectDroppedColumns(result);
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,107 +27,120 @@ final class ViewFormatter {
     private static final ImmutableList<String> WILDCARD_TOKENS = ImmutableList.of("*", "natural", "table");
 
     private final ViewDefinition view;
+    private final ReferenceRecorder references;
     private final UnaryOperator<String> quoter;
+    private final Predicate<QualifiedName> isVisible;
+    private final SqlEditor editor;
+    /** By original name, the aliases of the tables that cannot have that name as their alias. */
+    private final Map<QualifiedName, String> generatedAliases = new HashMap<>();
 
-    private final List<String> searchPath;
-
-    /** A relation outside {@code searchPath} gets a qualified name. */
-    ViewFormatter(ViewDefinition view, UnaryOperator<String> quoter, List<String> searchPath) {
-        this.searchPath = searchPath;
+    /** A relation gets a qualified name unless it satisfies {@code isVisible}. */
+    ViewFormatter(
+            ViewDefinition view,
+            ReferenceRecorder references,
+            UnaryOperator<String> quoter,
+            Predicate<QualifiedName> isVisible) {
         this.view = view;
+        this.references = references;
         this.quoter = quoter;
+        this.isVisible = isVisible;
+        editor = new SqlEditor(view.querySql());
     }
 
-    boolean isUnchanged(Relation relation) {
-        return searchPath.contains(relation.name().schema())
-                && view.getOriginalName(relation.name()).equals(relation.name())
-                && view.getOriginalColumnNames(relation).equals(ViewDefinition.getColumnNames(relation));
+    /** {@code fields} are the result columns of the view's query. */
+    String formatQuery(List<Field> fields) {
+        references.getRegclassRelations(view).forEach((position, relation) -> {
+            QualifiedName name = relation.name();
+            if (!isVisible.test(name)
+                    || (view.dependencies().contains(name)
+                            && !view.getOriginalName(name).equals(name))) {
+                editor.replaceString(position, quoter.apply(name.schema()) + "." + quoter.apply(name.name()));
+            }
+        });
+        references.getTableReads(view).forEach(this::replaceTable);
+        // An expansion needs all aliases, and overwrites the replacement of its qualifier.
+        references.getTableReads(view).stream()
+                .filter(read -> references.readsWholeRow(read) && findSelectList(read) != null)
+                .flatMap(read -> references.getStarExpansions(read).stream())
+                .forEach(expansion -> editor.replaceStar(expansion.star(), formatColumns(expansion.namespace())));
+        return applyColumnNames(editor.buildText(), fields);
     }
 
-    /** Wraps {@code sql}, whose result columns are {@code fields}, in a query with the view's column names if those differ. */
-    String applyColumnNames(String sql, List<Field> fields) {
+    /** Wraps {@code sql} in a query with the view's column names if its own may differ. */
+    private String applyColumnNames(String sql, List<Field> fields) {
         List<String> names = view.columns().stream().map(ColumnDefinition::name).toList();
-        if (names.equals(fields.stream().limit(names.size()).map(Field::name).toList())) {
+        // The cast of a whole row is named after the table's alias.
+        if (names.equals(fields.stream().limit(names.size()).map(Field::name).toList())
+                && generatedAliases.keySet().stream().noneMatch(table -> names.contains(table.name()))) {
             return sql;
         }
         String columnList = names.stream().map(quoter).collect(Collectors.joining(", "));
         return "SELECT %s FROM (%s) query (%s)".formatted(columnList, sql, columnList);
     }
 
-    String formatQuery(ReferenceRecorder references) {
-        SqlEditor editor = new SqlEditor(view.querySql());
-        references.getRegclassRelations(view).forEach((position, relation) -> {
-            QualifiedName name = relation.name();
-            if (view.dependencies().contains(name)
-                    && !(view.getOriginalName(name).equals(name) && searchPath.contains(name.schema()))) {
-                editor.replaceString(position, quoter.apply(name.schema()) + "." + quoter.apply(name.name()));
+    private void replaceTable(ReferenceRecorder.TableRead read) {
+        QualifiedName name = read.relation().name();
+        QualifiedName originalName = view.getOriginalName(name);
+        String selectList = findSelectList(read);
+        String item = quoter.apply(name.schema()) + "." + quoter.apply(name.name());
+        if (selectList == null && name.equals(originalName)) {
+            if (!isVisible.test(name) && read.reference().name().getQualifier() == null) {
+                editor.replaceTable(read.reference().name(), item);
             }
-        });
-        for (ReferenceRecorder.TableRead read : references.getTableReads(view)) {
-            QualifiedName name = read.relation().name();
-            QualifiedName originalName = view.getOriginalName(name);
-            String selectList = findSelectList(read, references.getReferencedColumnIds(view, read.relation()), editor);
-            if (selectList == null
-                    && name.equals(originalName)
-                    && (searchPath.contains(name.schema())
-                            || read.reference().name().getQualifier() != null)) {
-                continue;
-            }
-            String item = quoter.apply(name.schema()) + "." + quoter.apply(name.name());
-            String columnAliases = "";
-            if (selectList != null && references.readsWholeRow(read)) {
-                // Unlike a subquery, column aliases keep the table's row type.
-                columnAliases = formatColumnAliases(read.relation());
-                references
-                        .getStarExpansions(read)
-                        .forEach(expansion ->
-                                editor.replaceStar(expansion.star(), formatColumns(expansion.namespace())));
-            } else if (selectList != null) {
-                item = "(SELECT %s FROM %s)".formatted(selectList, item);
-            }
-            if (read.reference().alias() == null
-                    && (selectList != null || editor.countTokens(originalName.name()) > 1)) {
-                item += " " + assignAlias(originalName, references, editor) + columnAliases;
-            } else if (read.reference().alias() != null
-                    && read.reference().alias().columnNames().isEmpty()) {
-                editor.appendToAlias(read.reference().name(), columnAliases);
-            }
-            editor.replaceTable(read.reference().name(), item);
+            return;
         }
-        return editor.buildText();
+        String columnAliases = "";
+        if (selectList != null && references.readsWholeRow(read)) {
+            // Unlike a subquery, column aliases keep the table's row type.
+            columnAliases = formatColumnAliases(read.relation());
+        } else if (selectList != null) {
+            item = "(SELECT %s FROM %s)".formatted(selectList, item);
+        }
+        if (read.reference().alias() == null
+                && (selectList != null
+                        || editor.countTokens(originalName.name()) > 1
+                        || (!name.name().equals(originalName.name()) && editor.countTokens(name.name()) > 0))) {
+            item += " " + assignAlias(originalName) + columnAliases;
+        } else if (read.reference().alias() != null
+                && read.reference().alias().columnNames().isEmpty()) {
+            editor.appendToAlias(read.reference().name(), columnAliases);
+        }
+        editor.replaceTable(read.reference().name(), item);
     }
 
-    /**
-     * Returns the quoted alias for a table, and puts it in place of the qualifiers {@code schema.table}, which cannot
-     * name an alias. They stay if another item might capture them.
-     */
-    private String assignAlias(QualifiedName originalName, ReferenceRecorder references, SqlEditor editor) {
-        String name = originalName.name();
-        Map<Integer, QualifiedName> tablesByPosition = new HashMap<>();
-        references.getTableReads(view).stream()
-                .filter(read -> read.reference().name().getName().equals(name))
-                .forEach(read -> tablesByPosition.put(
-                        read.reference().name().position(),
-                        view.getOriginalName(read.relation().name())));
-        Set<QualifiedName> tables = Set.copyOf(tablesByPosition.values());
-        long useCount = editor.countTokens(name) - tablesByPosition.size();
-        int qualifiedUseCount = tables.stream()
-                .mapToInt(table -> editor.countQualifiers(List.of(table.schema(), name)))
-                .sum();
-        List<String> qualifier = List.of(originalName.schema(), name);
-        String alias = name;
-        if (tables.size() > 1 || useCount != editor.countQualifiers(List.of(name))) {
-            if (useCount != qualifiedUseCount || qualifiedUseCount == 0) {
-                return quoter.apply(name);
-            }
+    /** Returns the quoted alias for a table, and puts it in each reference, because {@code schema.table} cannot name an alias. */
+    private String assignAlias(QualifiedName originalName) {
+        List<ReferenceRecorder.TableUse> uses = references.getTableUses(view, originalName);
+        List<ReferenceRecorder.TableRead> equallyNamedReads = references.getTableReads(view).stream()
+                .filter(read -> read.reference().alias() == null
+                        && read.reference().name().getName().equals(originalName.name()))
+                .toList();
+        // Two tables of one FROM list can have the same name, but not as an alias.
+        boolean mayConflict = equallyNamedReads.stream()
+                                .map(read -> read.relation().name())
+                                .distinct()
+                                .count()
+                        > 1
+                && equallyNamedReads.stream().noneMatch(references::readsWholeRow);
+        String alias = originalName.name();
+        if (mayConflict || uses.stream().anyMatch(ReferenceRecorder.TableUse::needsSchema)) {
             for (int suffix = view.originalNames().indexOf(originalName);
                     editor.countTokens(alias) > 0;
                     suffix += view.originalNames().size()) {
                 alias = "table_" + suffix;
             }
+            generatedAliases.put(originalName, alias);
         }
-        editor.replaceQualifiers(qualifier, quoter.apply(alias));
+        for (ReferenceRecorder.TableUse use : uses) {
+            editor.replaceQualifier(use.position(), use.partCount(), quoter.apply(alias));
+        }
         return quoter.apply(alias);
+    }
+
+    private String getAlias(Namespace.Table table) {
+        return table.schema() == null
+                ? table.name()
+                : generatedAliases.getOrDefault(new QualifiedName(table.schema(), table.name()), table.name());
     }
 
     /** Lists the columns for which an asterisk stood, so that it gains none that were added later. */
@@ -136,7 +150,7 @@ final class ViewFormatter {
                 .map(field -> namespace.tables().stream()
                                 .filter(table -> table.fields().contains(field))
                                 .findFirst()
-                                .map(table -> quoter.apply(table.name()) + ".")
+                                .map(table -> quoter.apply(getAlias(table)) + ".")
                                 .orElse("")
                         + quoter.apply(field.name()))
                 .collect(Collectors.joining(", "));
@@ -150,8 +164,8 @@ final class ViewFormatter {
     }
 
     /** Returns the select list that restores the original columns, or null if the query cannot tell the difference. */
-    private @Nullable String findSelectList(
-            ReferenceRecorder.TableRead read, Set<Integer> referencedIds, SqlEditor editor) {
+    private @Nullable String findSelectList(ReferenceRecorder.TableRead read) {
+        Set<Integer> referencedIds = references.getReferencedColumnIds(view, read.relation());
         Map<Integer, String> originalNames = view.getOriginalColumnNames(read.relation());
         Map<Integer, String> currentNames = ViewDefinition.getColumnNames(read.relation());
         boolean mayReadAllColumns =

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Replaces tokens of a SQL text, and keeps its spacing and comments. */
 public final class SqlEditor {
@@ -35,28 +34,10 @@ public final class SqlEditor {
                 .count();
     }
 
-    /** Returns how often the dotted name {@code parts} occurs before a further dot. */
-    public int countQualifiers(List<String> parts) {
-        return findQualifiers(parts).length;
-    }
-
-    /** Replaces the names that {@link #countQualifiers} counts, with any database name before them, by {@code text}. */
-    public void replaceQualifiers(List<String> parts, String text) {
-        for (int index : findQualifiers(parts)) {
-            int firstIndex = tokens.get(index - 1).matches(".") ? index - 2 : index;
-            // The replacement of an asterisk includes its qualifier.
-            if (!replacementsByStart.containsKey(tokens.get(firstIndex).start())) {
-                replaceTokens(firstIndex, index + 2 * (parts.size() - 1), text);
-            }
-        }
-    }
-
-    private int[] findQualifiers(List<String> parts) {
-        return IntStream.range(0, tokens.size() - 2 * parts.size())
-                .filter(start -> IntStream.range(0, parts.size())
-                        .allMatch(index -> tokens.get(start + 2 * index).value().equals(parts.get(index))
-                                && tokens.get(start + 2 * index + 1).matches(".")))
-                .toArray();
+    /** Replaces the first {@code partCount} parts of the dotted name at {@code position}. */
+    public void replaceQualifier(int position, int partCount, String text) {
+        int index = getTokenIndex(position);
+        replaceTokens(index, index + 2 * (partCount - 1), text);
     }
 
     public void replaceString(int position, String value) {

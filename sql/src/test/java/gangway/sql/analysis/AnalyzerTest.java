@@ -105,9 +105,42 @@ final class AnalyzerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "XO7: only one copy of the key was bound", withExceptions = AssertionError.class)
     void viewFromAnEarlierReleaseMatchesItsRepeatedKey() {
         assertThatCode(() -> analyzeSql("TABLE unbound_key")).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            timestamptz | 2024-02-01 00:00:00+09 | 2024-02-01 | 2024-02-01 00:00:00+09
+            timestamptz | 2024-02-01 09:00:00+09 | 2024-02-01T00:00Z | 2024-02-01 09:00:00+09
+            timestamptz | 2024-02-01 00:00:00+09 | 2024-02-01 00:00:00+08 | 2024-02-01 00:00:00+08
+            timestamptz | 2024-02-01 | 2024-02-02 | 2024-02-02
+            timestamp | 2024-02-01 00:00:00+09 | 2024-02-01 | 2024-02-01
+            text | 2024-02-01 00:00:00+09 | today | today
+            """)
+    void repairsOnlyTheUnboundCopyOfAStoredLiteral(
+            String type, String selectedText, String keyText, String expectedText) {
+        assertThat(RepeatedLiterals.repairView(createRollupView(type, selectedText, keyText), RELATIONS::findRelation))
+                .isEqualTo(createRollupView(type, selectedText, expectedText));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "timestamptz, 2024-02-01 00:00:00+09, today",
+        "timestamptz, 2024-02-13 00:00:00+09, 13/02/2024",
+        "date, 2024-02-01, yesterday"
+    })
+    void refusesAStoredKeyWhoseValueIsUnknown(String type, String selectedText, String keyText) {
+        ViewDefinition view = createRollupView(type, selectedText, keyText);
+
+        assertThatThrownBy(() -> RepeatedLiterals.repairView(view, RELATIONS::findRelation))
+                .hasMessageContaining("without the value of a time literal in its GROUP BY");
+    }
+
+    private static ViewDefinition createRollupView(String type, String selectedText, String keyText) {
+        String sql = "SELECT (SELECT d::%1$s > '%2$s') FROM t GROUP BY d, ROLLUP ((SELECT d::%1$s > '%3$s'))"
+                .formatted(type, selectedText, keyText);
+        return createView(new QualifiedName("public", "report"), sql, DataType.BOOLEAN, Map.of(2, "d"));
     }
 
     @Test
