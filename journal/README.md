@@ -127,16 +127,19 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [AO4: a restore left no Catalog statement event](AO4-restore-is-not-logged.md)
 - [AO5: after a full disk, a line of the audit log was joined to a fragment](AO5-partial-audit-line.md)
 - [AO6: after a clock step, a forced recovery deleted the files of lost writes](AO6-clock-step-skips-quarantine.md)
+- [AO7: a failed forced recovery left a manager that overwrote the majority's commits](AO7-failed-recovery-overwrites-commits.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
-- [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
-- [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)
 - [BQ2: more constructs read a key that equals a part of their expansion (partly open)](BQ2-implied-grouping-keys.md)
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
 - [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
+- [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
+- [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
+- [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
+- [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
 - [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
 - [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)

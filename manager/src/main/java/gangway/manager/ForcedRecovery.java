@@ -1,5 +1,6 @@
 package gangway.manager;
 
+import gangway.columnar.DiskFiles;
 import gangway.control.manager.ManagerController;
 import gangway.control.state.ClusterStateMachine;
 import gangway.manager.raft.HardState;
@@ -11,6 +12,7 @@ import gangway.manager.store.RaftFiles;
 import gangway.node.options.StartupException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -24,6 +26,9 @@ public final class ForcedRecovery {
 
             Warning: this manager lost data and has not caught up since, so workers may have deleted files that its log lists.
             Those tables would need a backup.""";
+
+    /** Exists while the snapshot may be the recovery's, and the log still of the previous generation. */
+    private static final String UNFINISHED_FILE = "recovery.unfinished";
 
     private final Path directory;
     private final RaftFiles.Contents contents;
@@ -67,6 +72,15 @@ public final class ForcedRecovery {
         stateMachine = controller.getState();
     }
 
+    /** Such a directory would win an election of its old group, and overwrite the others' later commits. */
+    static void requireNoUnfinishedRecovery(Path directory) {
+        if (Files.exists(directory.resolve(UNFINISHED_FILE))) {
+            throw new StartupException(
+                    "a forced recovery of %s did not finish; run \"gangway recover\" again or, if a majority of the managers is intact, move the directory away"
+                            .formatted(directory));
+        }
+    }
+
     public List<NodeAddress> listStoredManagers() {
         return contents.members().stream().map(NodeAddress::parse).toList();
     }
@@ -77,6 +91,10 @@ public final class ForcedRecovery {
         LogPosition lastPosition = contents.state().getLastPosition();
         String description = "The log ends at term %s, index %s (time: %s)."
                 .formatted(position.term(), position.index(), lastEntryTime);
+        if (Files.exists(directory.resolve(UNFINISHED_FILE))) {
+            description +=
+                    "\nWarning: an earlier recovery of this directory did not finish, and may have advanced that position.";
+        }
         if (!position.equals(lastPosition)) {
             description += """
 
@@ -97,10 +115,14 @@ public final class ForcedRecovery {
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
         byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot(recoveryTime.toEpochMilli()));
+        Path unfinishedFile = Files.write(directory.resolve(UNFINISHED_FILE), new byte[0]);
+        DiskFiles.syncPath(directory);
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());
             files.deleteRecoveryLog(position);
         }
+        Files.delete(unfinishedFile);
+        DiskFiles.syncPath(directory);
     }
 }

@@ -26,6 +26,7 @@ record ManagerReplica(
 
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
             throws IOException {
+        ForcedRecovery.requireNoUnfinishedRecovery(directory);
         List<String> members = ManagerGroup.formatMembers(group.addresses());
         RaftFiles files = new RaftFiles(directory, members, group.self());
         RaftFiles.Contents contents = files.readContents();

@@ -23,6 +23,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -81,6 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static void restoreEverything(Connection connection, BackupManifest manifest, SegmentStore store)
             throws IOException, SQLException {
+        requireUnusedTeamNames(connection, manifest.findDroppedTeams());
         // This finds a conflict before any row is loaded.
         importDefinitions(connection, manifest);
         // A stopping coordinator would end the session between two transactions that are not chained.
@@ -107,6 +109,18 @@ public final class RestoreCommand implements Callable<Integer> {
                     .formatted(damagedNames));
         }
         System.out.println("Restored " + BackupCommand.describeContents(manifest));
+    }
+
+    private static void requireUnusedTeamNames(Connection connection, Set<String> droppedTeams)
+            throws IOException, SQLException {
+        for (String team : droppedTeams) {
+            if (callFunction(connection, "EXISTS (SELECT 1 FROM gangway.teams WHERE team = ?)::text", team)
+                    .equals("true")) {
+                throw new IOException(
+                        "nothing was restored: the backup has objects or privileges of the dropped team \"%s\", which the target's team of that name would get; drop that team first"
+                                .formatted(team));
+            }
+        }
     }
 
     private static void restoreRows(

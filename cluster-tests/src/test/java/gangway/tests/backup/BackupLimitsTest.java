@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
+import gangway.coordinator.backup.BackupManifest;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,28 @@ class BackupLimitsTest {
                             .anyMatch(line -> line.contains("RESTORE TABLE public.charges"))
                             .anyMatch(line -> line.contains("RESTORE TABLE public.copied"))
                             .noneMatch(line -> line.contains("secret")));
+        }
+    }
+
+    /** 0.4.0 could commit a grant after its team was dropped. */
+    @Test
+    void givesNoExistingTeamThePrivilegesOfADroppedOne() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql(
+                    "CREATE TEAM interns", "CREATE TABLE salaries (n int)", "GRANT SELECT ON salaries TO interns");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            Path file = directory.resolve("manifest");
+            BackupManifest saved = BackupManifest.fromBytes(Files.readAllBytes(file));
+            Files.write(
+                    file,
+                    new BackupManifest(saved.schemas(), saved.tables(), saved.views(), List.of(), saved.users())
+                            .toBytes());
+            cluster.executeSql("DROP TABLE salaries");
+
+            assertFailure(runCommand("restore", cluster, "admin", directory), "dropped team \"interns\"");
+
+            cluster.executeSql("REVOKE ALL ON SCHEMA public FROM interns", "DROP TEAM interns");
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
         }
     }
 

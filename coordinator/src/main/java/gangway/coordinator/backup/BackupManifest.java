@@ -20,10 +20,12 @@ import gangway.rpc.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** One version of the catalog, without workers and temporary schemas. Stored as: format version, CRC-32C, record. */
 public record BackupManifest(
@@ -88,6 +90,21 @@ public record BackupManifest(
                 parts.stream().flatMap(part -> part.views.stream()).toList(),
                 parts.stream().flatMap(part -> part.teams.stream()).toList(),
                 parts.stream().flatMap(part -> part.users.stream()).toList());
+    }
+
+    /** Returns the owners and grantees that are not among {@link #teams}. 0.4.0 could leave them behind. */
+    public Set<String> findDroppedTeams() {
+        Set<String> names = new HashSet<>();
+        for (ObjectAttributes attributes : Iterables.concat(
+                schemas.values(),
+                Lists.transform(tables, BackupTable::attributes),
+                Lists.transform(views, View::attributes))) {
+            names.add(attributes.owner());
+            names.addAll(attributes.privilegesByGrantee().keySet());
+        }
+        names.removeAll(Set.of(ObjectAttributes.PUBLIC, User.ADMINISTRATOR_NAME));
+        teams.forEach(team -> names.remove(team.name()));
+        return names;
     }
 
     public int countObjects() {

@@ -149,7 +149,9 @@ public final class NumericPowers {
             return result;
         }
         int digitCount = Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS;
-        BigDecimal approximation = computation.apply(new MathContext(digitCount));
+        // The last guard digits are inexact, and could hide a tie.
+        BigDecimal approximation =
+                computation.apply(new MathContext(digitCount)).round(new MathContext(digitCount - GUARD_DIGITS / 2));
         boolean isTie = approximation
                         .setScale(scale, RoundingMode.HALF_UP)
                         .compareTo(approximation.setScale(scale, RoundingMode.HALF_DOWN))
