@@ -425,6 +425,10 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZE5: a first row with only a code was refused as a row of units](ZE5-label-taken-for-units.md)
 - [ZF1: after the loss of one of two hosts, a recreated table refused writes](ZF1-recreated-table-on-two-hosts.md)
 - [ZF2: DROP NODE needed no drain beside a dead worker, or beside another DROP NODE](ZF2-last-worker-beside-a-dead-one.md)
+- [BD1: DROP NODE of a move's dead destination also removed its source](BD1-drop-of-a-destination-ends-the-move.md)
+- [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
+- [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
+- [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files fills a worker's heap (open)](ZF5-files-fill-the-heap.md)

@@ -14,7 +14,8 @@ The check counted dead workers, and used the coordinator's catalog.
 
 ## Fix
 
-It counts live workers, and is part of the commit. The last live worker also verifies its files if a dead one is still a member.
+It counts live workers, and is part of the commit. The last live worker also verified its files if a dead one was still a member,
+which caused [CA5](CA5-drain-trusts-an-old-verification.md) and was undone.
 
 ## Test
 

@@ -95,6 +95,54 @@ final class RepairProtocolTest {
         assertThat(getWorker(1).files).isEqualTo(expectedFiles);
     }
 
+    @ParameterizedTest(name = "isReplicated={0}")
+    @ValueSource(booleans = {true, false})
+    void drainRepairsDamageFromItsWaitForADeadWorker(boolean isReplicated) {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(3, isReplicated);
+        fixture.storageWorkers.remove("worker-2");
+        fixture.advanceTime(10_000);
+        drainWorker(0, 20_000);
+
+        assertDrainRepairsFilesAfterDrop(expectedFiles);
+    }
+
+    @Test
+    void dropOfTheDeadDestinationOfAMoveKeepsItsSource() {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(2, false);
+        startWorkerWithFullDisk();
+        coordinator.commitChange(
+                new CatalogChange.AssignShard(getCatalog().getTable(TABLE_ID).groupId(), 0, List.of(1, 2)));
+        fixture.storageWorkers.remove("worker-2");
+        drainWorker(0, 10_000);
+        assertThat(getCatalog()
+                        .getPlacement(getCatalog().getTable(TABLE_ID))
+                        .getFirst()
+                        .findAssignment(0)
+                        .isRetiring())
+                .isTrue();
+
+        assertDrainRepairsFilesAfterDrop(expectedFiles);
+    }
+
+    @ParameterizedTest(name = "isReplicated={0}, isDraining={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void refusesToDropALiveWorkerUntilANewWorkerHasTheSecondCopy(boolean isReplicated, boolean isDraining) {
+        Set<FileId> expectedFiles = startFullyReplicatedCluster(2, isReplicated);
+        startWorkerWithFullDisk();
+        if (isDraining) {
+            drainWorker(0, 1_000);
+        }
+        assertThatThrownBy(() -> getCatalog().applyChanges(List.of(createDrop(0))))
+                .hasMessageContaining("has not verified its files");
+        getWorker(2).isDiskFull = false;
+        fixture.advanceTime(30_000);
+
+        coordinator.commitChange(createDrop(0));
+
+        assertThat(getLastError()).isNull();
+        assertThat(getWorker(2).files).isEqualTo(expectedFiles);
+    }
+
     @Test
     void dropOfALostTableDoesNotEndADrainOntoADeadWorker() {
         Set<FileId> expectedFiles = startFullyReplicatedCluster(2, false);
@@ -316,13 +364,11 @@ final class RepairProtocolTest {
         startCluster("a", "a", "a", "a");
         fixture.storageWorkers.remove("worker-3");
         fixture.advanceTime(90_000);
-        Catalog catalog = getCatalog().applyChanges(List.of(new CatalogChange.DropWorker("worker-0", true, true)));
+        Catalog catalog = getCatalog().applyChanges(List.of(createDrop(0)));
 
-        assertThatThrownBy(() -> catalog.applyChanges(List.of(new CatalogChange.DropWorker("worker-1", true, true))))
+        assertThatThrownBy(() -> catalog.applyChanges(List.of(createDrop(1))))
                 .hasMessageContaining("has not verified its files");
-        assertThat(catalog.applyChanges(List.of(new CatalogChange.DropWorker("worker-3", true, true)))
-                        .getWorker(3)
-                        .membership())
+        assertThat(catalog.applyChanges(List.of(createDrop(3))).getWorker(3).membership())
                 .isEqualTo(Worker.Membership.DROPPED);
     }
 
@@ -481,6 +527,24 @@ final class RepairProtocolTest {
         }
     }
 
+    private void startWorkerWithFullDisk() {
+        fixture.storageWorkers.put("worker-2", new StorageWorker(fixture, "worker-2", "a"));
+        getWorker(2).isDiskFull = true;
+        fixture.advanceTime(3_000);
+    }
+
+    /** Corrupts the files of worker-1, and drops the dead worker-2, for which the drain of worker-0 waits. */
+    private void assertDrainRepairsFilesAfterDrop(Set<FileId> expectedFiles) {
+        getWorker(1).corruptFiles.addAll(expectedFiles);
+        coordinator.commitChange(createDrop(2));
+        assertThat(getLastError()).isNull();
+        fixture.advanceTime(20_000);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINED);
+        assertThat(getWorker(1).corruptFiles).isEmpty();
+        assertThat(getWorker(1).files).isEqualTo(expectedFiles);
+    }
+
     private void replaceAllWorkers() {
         startWorkers("d", "e", "f");
         for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
@@ -491,6 +555,10 @@ final class RepairProtocolTest {
     private void drainWorker(int workerIndex, long durationMillis) {
         coordinator.commitChange(new CatalogChange.DrainWorker("worker-" + workerIndex));
         fixture.advanceTime(durationMillis);
+    }
+
+    private static CatalogChange createDrop(int workerIndex) {
+        return new CatalogChange.DropWorker("worker-" + workerIndex, true, true, true, List.of());
     }
 
     private Catalog pinSnapshot() {

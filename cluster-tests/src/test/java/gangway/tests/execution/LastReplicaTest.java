@@ -9,6 +9,7 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
@@ -43,8 +44,7 @@ class LastReplicaTest {
         damageSegment();
 
         cluster.executeSql(DRAIN_SQL);
-        waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = 'drained'"))
-                .containsExactly("worker-0"));
+        waitForState("worker-0", "drained");
         cluster.executeSql(DROP_SQL);
 
         assertTableIsComplete();
@@ -69,12 +69,48 @@ class LastReplicaTest {
         assertTableIsComplete();
     }
 
-    private void damageSegment() throws IOException {
-        Path segment = MoreFiles.listFiles(cluster.getDirectory().resolve("worker-1/segments")).stream()
+    @Test
+    void refusesDropNodeInTheTransactionOfTheDrain() throws Exception {
+        damageSegment();
+        assertThatThrownBy(() -> cluster.executeSql("BEGIN", DRAIN_SQL, DROP_SQL, "COMMIT"))
+                .hasMessageContaining("has not verified its files");
+
+        assertTableIsComplete();
+    }
+
+    @Test
+    void dropsADrainingWorkerAfterTheVerificationDespiteAFileThatNoReplicaHas() throws Exception {
+        cluster.stopCluster();
+        Files.delete(findSegment("worker-0"));
+        Files.delete(findSegment("worker-1"));
+        cluster.startCluster();
+        cluster.executeSql(DRAIN_SQL);
+        waitUntilAsserted(
+                () -> assertThat(cluster.queryRows("SELECT count(*) FROM gangway.shards WHERE worker = 'worker-0'"))
+                        .containsExactly("1"));
+        waitForState("worker-0", "draining");
+
+        cluster.executeSql(DROP_SQL);
+
+        assertThat(cluster.queryRows("SELECT DISTINCT worker FROM gangway.shards"))
+                .containsExactly("worker-1");
+    }
+
+    private void waitForState(String workerName, String state) {
+        waitUntilAsserted(
+                () -> assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = '" + state + "'"))
+                        .containsExactly(workerName));
+    }
+
+    private Path findSegment(String workerName) throws IOException {
+        return MoreFiles.listFiles(cluster.getDirectory().resolve(workerName + "/segments")).stream()
                 .filter(path -> path.toString().endsWith(".segment"))
-                .findFirst()
+                .min(Path::compareTo)
                 .orElseThrow();
-        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+    }
+
+    private void damageSegment() throws IOException {
+        try (FileChannel channel = FileChannel.open(findSegment("worker-1"), StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate((int) channel.size() / 2), channel.size() / 5);
         }
     }

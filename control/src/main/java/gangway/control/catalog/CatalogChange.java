@@ -244,10 +244,19 @@ public sealed interface CatalogChange {
      *
      * @param ignoresLostFiles whether that replica may lack files that this worker lacks too; false only in logs of 0.3.0
      * @param protectsLastWorker whether one of two live, active workers needs a drain, which verifies the other's checksums
+     * @param protectsLastReplica whether the removal of a live worker's replica must leave two live, in-sync
+     *     replicas, or one on one of {@code verifiedWorkerIndexes}; false only in older logs
+     * @param verifiedWorkerIndexes the workers that have verified their checksums
      */
-    record DropWorker(String name, boolean ignoresLostFiles, boolean protectsLastWorker) implements MembershipChange {
+    record DropWorker(
+            String name,
+            boolean ignoresLostFiles,
+            boolean protectsLastWorker,
+            boolean protectsLastReplica,
+            List<Integer> verifiedWorkerIndexes)
+            implements MembershipChange {
         public DropWorker(String name) {
-            this(name, true, false);
+            this(name, true, false, false, List.of());
         }
     }
 }

@@ -72,12 +72,13 @@ final class MembershipEditor {
                 checkActiveWorkerRemains(name);
             }
             case CatalogChange.CompleteDrain drain -> completeDrain(drain);
-            case CatalogChange.DropWorker(String name, boolean ignoresLostFiles, boolean protectsLastWorker) -> {
+            case CatalogChange.DropWorker drop -> {
+                String name = drop.name();
                 Worker worker = requireWorker(name);
-                new ReplicaRemoval(draft, worker, ignoresLostFiles).removeReplicas();
+                new ReplicaRemoval(draft, worker, drop).removeReplicas();
                 updateWorker(worker, false, Worker.Membership.DROPPED);
                 checkActiveWorkerRemains(name);
-                if (protectsLastWorker && worker.isActive() && worker.isAlive()) {
+                if (drop.protectsLastWorker() && worker.isActive() && worker.isAlive()) {
                     checkSecondCopyRemains(name);
                 }
             }
@@ -243,11 +244,7 @@ final class MembershipEditor {
                                 .count()
                         == 1
                 && !draft.tables.asMap().isEmpty()) {
-            throw new SqlException(
-                    SqlState.OBJECT_IN_USE,
-                    "cannot drop worker \"%s\" because the only other live worker has not verified its files"
-                            .formatted(droppedName),
-                    "Drain it first with ALTER NODE ... DRAIN.");
+            throw ReplicaRemoval.createUnverifiedError(droppedName);
         }
     }
 

@@ -4,6 +4,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.ManifestRequest.VerificationState;
+import gangway.control.protocol.ReadResult;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,10 +18,12 @@ final class FileChecks {
 
     private final Map<Integer, Comparison> comparisonsByWorker = new HashMap<>();
 
-    /** Returns whether a drain leaves the worker with the only copies, whose checksums it must then verify. */
+    /**
+     * Returns whether a drain leaves the worker with the only copies, whose checksums it must then verify. A drain waits
+     * without a timeout for a dead, active worker, so a verification during that wait could be arbitrarily old.
+     */
     static boolean requiresVerification(Catalog catalog, int workerIndex) {
-        return catalog.workers().stream()
-                        .allMatch(worker -> (worker.isActive() && worker.isAlive()) == (worker.index() == workerIndex))
+        return catalog.workers().stream().allMatch(worker -> worker.isActive() == (worker.index() == workerIndex))
                 && catalog.workers().stream().anyMatch(worker -> worker.membership() == Worker.Membership.DRAINING);
     }
 
@@ -46,5 +49,16 @@ final class FileChecks {
             uncheckedWorkers.set(worker.index(), worker.acceptsTasks() && !isChecked);
         }
         return uncheckedWorkers;
+    }
+
+    ReadResult.UncheckedWorkers createReadResult(Catalog catalog) {
+        BitSet uncheckedWorkers = findUncheckedWorkers(catalog);
+        return new ReadResult.UncheckedWorkers(
+                uncheckedWorkers.stream().mapToObj(catalog::getWorkerName).toList(),
+                catalog.workers().stream()
+                        .filter(Worker::isAlive)
+                        .map(Worker::index)
+                        .filter(index -> !uncheckedWorkers.get(index) && requiresVerification(catalog, index))
+                        .toList());
     }
 }

@@ -242,11 +242,8 @@ public final class ManagerController {
         if (!(request instanceof ReadRequest.ListUncheckedWorkers)) {
             return context.state.prepareRead(request);
         }
-        Catalog catalog = context.state.getCatalog();
-        List<String> names = context.fileChecks.findUncheckedWorkers(catalog).stream()
-                .mapToObj(catalog::getWorkerName)
-                .toList();
-        return () -> new ReadResult.UncheckedWorkers(names);
+        ReadResult result = context.fileChecks.createReadResult(context.state.getCatalog());
+        return () -> result;
     }
 
     /** Returns whether {@code logRecord} is a resent batch whose commands have all been applied. */

@@ -74,6 +74,10 @@ public sealed interface ReadResult {
 
     record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease, boolean isDraining) {}
 
-    /** The names of the live workers that have yet to compare or verify their files. */
-    record UncheckedWorkers(List<String> names) implements ReadResult {}
+    /**
+     * The names of the live workers that have yet to compare or verify their files.
+     *
+     * @param verifiedWorkerIndexes the workers that have finished the verification that a drain requires
+     */
+    record UncheckedWorkers(List<String> names, List<Integer> verifiedWorkerIndexes) implements ReadResult {}
 }

@@ -126,19 +126,25 @@ public final class AdministrationStatements {
                         "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost.");
             }
         }
-        if (session.getTransaction().getCatalog().workers().stream()
-                .noneMatch(
-                        worker -> worker.getName().equals(name) && worker.membership() == Worker.Membership.DRAINED)) {
-            awaitFileChecks(name);
-        }
+        boolean isDrained = session.getTransaction().getCatalog().workers().stream()
+                .anyMatch(worker -> worker.getName().equals(name) && worker.membership() == Worker.Membership.DRAINED);
+        List<Integer> verifiedWorkerIndexes = isDrained ? List.of() : awaitFileChecks(name);
         return applyChanges(
                 "DROP NODE",
                 List.of(new CatalogChange.DropWorker(
-                        name, /* ignoresLostFiles= */ true, /* protectsLastWorker= */ true)));
+                        name,
+                        /* ignoresLostFiles= */ true,
+                        /* protectsLastWorker= */ true,
+                        /* protectsLastReplica= */ true,
+                        verifiedWorkerIndexes)));
     }
 
-    /** The commit judges the other replicas by the catalog, which shows a worker's losses only after its check. */
-    private void awaitFileChecks(String droppedName) {
+    /**
+     * The commit judges the other replicas by the catalog, which shows a worker's losses only after its check.
+     *
+     * @return the indexes of the workers that have also verified their checksums for a committed drain
+     */
+    private List<Integer> awaitFileChecks(String droppedName) {
         long deadlineNanos = System.nanoTime() + FILE_CHECK_TIMEOUT.toNanos();
         ControlPlane controlPlane = session.getServices().getControlPlane();
         while (true) {
@@ -147,7 +153,7 @@ public final class AdministrationStatements {
                             new ReadRequest.ListUncheckedWorkers(), ReadResult.UncheckedWorkers.class));
             String uncheckedName = Iterables.find(workers.names(), name -> !name.equals(droppedName), null);
             if (uncheckedName == null) {
-                return;
+                return workers.verifiedWorkerIndexes();
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new SqlException(
