@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -113,6 +114,7 @@ final class RelPlanner {
             case Aggregate aggregate ->
                 PlannedRel.of(planAggregate(aggregate), QueryNodes.getDefinedColumns(aggregate));
             case Sort sort -> planSort(sort, fields);
+            case ErrorBarrier barrier -> planFields(barrier.input(), requestedFields);
             case Union union -> planUnion(union, fields);
             case Window window -> WindowPlanner.planWindows(this, window, requestedFields, List.of());
             case Expand expand -> planExpand(expand, fields);
@@ -270,7 +272,7 @@ final class RelPlanner {
                         || Expressions.splitConjuncts(filter.condition()).stream()
                                 .anyMatch(conjunct -> Predicates.isInvariant(conjunct)
                                         && !Objects.equals(context.pinValue(conjunct), true));
-            case Extend extend -> isEmpty(extend.input());
+            case Extend _, ErrorBarrier _ -> isEmpty(((QueryNode.Unary) node).input());
             case Aggregate aggregate -> !aggregate.keys().isEmpty() && isEmpty(aggregate.input());
             case Join join -> join.kind() != Join.Kind.FULL && isEmpty(join.left());
             case Union union -> union.inputs().stream().allMatch(this::isEmpty);

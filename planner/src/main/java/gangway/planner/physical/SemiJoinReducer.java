@@ -344,7 +344,7 @@ final class SemiJoinReducer {
                                 .toList(),
                         union.columns(),
                         union.rows());
-            case QueryNode.Filter _, QueryNode.Extend _ -> reduceInputs(node, keys, rowWork, hasRuntimeFilter);
+            case QueryNode.Filter _, QueryNode.Extend _, QueryNode.ErrorBarrier _ -> reduceInputs(node, keys, rowWork, hasRuntimeFilter);
             case QueryNode.Aggregate _ -> reduceInputs(node, keys, rowWork + GROUPED_ROW_WORK, hasRuntimeFilter);
             case QueryNode.Window window ->
                 reduceInputs(

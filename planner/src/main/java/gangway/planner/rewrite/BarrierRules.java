@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.Expression;
 import gangway.expression.function.RowFailures;
 import gangway.sql.algebra.QueryNode;
@@ -48,8 +49,9 @@ final class BarrierRules {
     }
 
     private static QueryNode removeBarriers(QueryNode node, Exposure exposure) {
-        if (node instanceof Sort sort && isBarrier(sort) && exposure != Exposure.FALLIBLE_CONDITION) {
-            return removeBarriers(sort.input(), exposure);
+        boolean isAnyBarrier = node instanceof ErrorBarrier || (node instanceof Sort sort && isBarrier(sort));
+        if (isAnyBarrier && exposure != Exposure.FALLIBLE_CONDITION) {
+            return removeBarriers(((QueryNode.Unary) node).input(), exposure);
         }
         Exposure inputExposure = switch (node) {
             case Filter _, Join _, Mark _ -> addConditions(exposure, QueryNodes.getExpressions(node));

@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -78,7 +79,7 @@ final class ColumnPruner {
                         aggregate.aggregates().stream()
                                 .filter(call -> requiredIds.get(call.column().index()))
                                 .toList());
-            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _, Recursion _, WorkTable _, Shared _ -> node;
+            case Filter _, Generate _, Expand _, Sort _, ErrorBarrier _, Join _, Mark _, Recursion _, WorkTable _, Shared _ -> node;
         };
     }
 

@@ -3,6 +3,7 @@ package gangway.planner.rewrite;
 import static gangway.sql.algebra.QueryNodes.addFilter;
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Streams;
 import gangway.expression.Checkpoints;
 import gangway.expression.ComparisonOperator;
@@ -109,6 +110,7 @@ final class FilterPushdown {
                 keepsWholeGroups(conjunct)
                         && window.partitionBy().containsAll(Predicates.findColumns(List.of(conjunct)));
             case Sort sort -> !sort.isLimited() || BarrierRules.canPass(conjunct, sort);
+            case ErrorBarrier _ -> !Predicates.canRejectRow(conjunct);
             case Filter _, Extend _, Expand _, Generate _ -> true;
         };
     }

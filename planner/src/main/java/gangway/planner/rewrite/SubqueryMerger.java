@@ -2,6 +2,7 @@ package gangway.planner.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.expression.Expression;
@@ -119,7 +120,7 @@ final class SubqueryMerger {
                 target instanceof Aggregate other
                         && aggregate.aggregates().isEmpty()
                         && other.aggregates().isEmpty();
-            case Filter _, Extend _ -> source.getClass().equals(target.getClass());
+            case Filter _, Extend _, ErrorBarrier _ -> source.getClass().equals(target.getClass());
             default -> false;
         };
         if (!isSameOperator

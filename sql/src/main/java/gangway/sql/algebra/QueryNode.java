@@ -55,6 +55,9 @@ public sealed interface QueryNode {
         }
     }
 
+    /** Emits its input. A condition that can reject a row is not moved below it, where it would see the rows that the input removes. */
+    record ErrorBarrier(QueryNode input) implements Unary {}
+
     /** A join. A semi or anti join emits only the left columns. */
     record Join(Kind kind, QueryNode left, QueryNode right, Expression condition) implements QueryNode {
         public enum Kind {

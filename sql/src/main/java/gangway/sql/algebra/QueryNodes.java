@@ -1,5 +1,6 @@
 package gangway.sql.algebra;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -93,7 +94,7 @@ public final class QueryNodes {
     /** Returns the output columns that do not come from an input. */
     public static List<ColumnReference> getDefinedColumns(QueryNode node) {
         return switch (node) {
-            case Filter _, Sort _, Join _, Shared _ -> List.of();
+            case Filter _, Sort _, ErrorBarrier _, Join _, Shared _ -> List.of();
             case Scan scan -> scan.columns();
             case Rows rows -> rows.columns();
             case Extend extend -> Definition.getColumns(extend.definitions());
@@ -139,6 +140,7 @@ public final class QueryNodes {
                         OrderKey.mapExpressions(sort.keys(), mapper),
                         mapOptional(sort.offset(), mapper),
                         mapOptional(sort.limit(), mapper));
+            case ErrorBarrier barrier -> new ErrorBarrier(inputs.apply(barrier.input()));
             case Join join ->
                 new Join(
                         join.kind(),

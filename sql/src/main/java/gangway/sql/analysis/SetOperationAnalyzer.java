@@ -1,5 +1,6 @@
 package gangway.sql.analysis;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -127,7 +128,7 @@ final class SetOperationAnalyzer {
                 QueryNodes.addColumns(inputs.inputs().getFirst(), left),
                 QueryNodes.addColumns(inputs.inputs().getLast(), right),
                 Expressions.combineConjuncts(conjuncts));
-        return new AnalyzedQuery(join, fields, List.of()).groupByFields(context.allocator, List.of());
+        return new AnalyzedQuery(addBarrierIfExcept(operation, join), fields, List.of()).groupByFields(context.allocator, List.of());
     }
 
     private AnalyzedQuery repeatByCounts(SetOperation operation, Union union, List<Field> fields) {
@@ -151,8 +152,13 @@ final class SetOperationAnalyzer {
         Expression copies =
                 FunctionRegistry.resolveFunction("generate_series", List.of(Literals.createInteger(1), copyCount));
         return new AnalyzedQuery(
-                new Generate(groups.node(), List.of(context.allocator.defineColumn(copies))),
+                addBarrierIfExcept(operation, new Generate(groups.node(), List.of(context.allocator.defineColumn(copies)))),
                 groups.fields(),
                 List.of());
+    }
+
+    /** PostgreSQL moves a condition into the inputs of every set operation but {@code EXCEPT}. */
+    private static QueryNode addBarrierIfExcept(SetOperation operation, QueryNode node) {
+        return operation.operator() == SetOperator.EXCEPT ? new ErrorBarrier(node) : node;
     }
 }

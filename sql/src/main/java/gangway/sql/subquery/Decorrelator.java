@@ -2,6 +2,7 @@ package gangway.sql.subquery;
 
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
@@ -173,6 +174,11 @@ final class Decorrelator {
             case Extend extend -> rewriteRowOperator(extend);
             case Generate generate -> rewriteRowOperator(generate);
             case Expand expand -> rewriteRowOperator(expand);
+            // The predicates that connect the inputs of an inner join would move above the barrier.
+            case ErrorBarrier barrier ->
+                QueryNodes.listNodes(barrier).stream().anyMatch(input -> input instanceof Join join && join.kind() == Join.Kind.INNER)
+                        ? rewriteNode(barrier.input())
+                        : rewriteRowOperator(barrier);
             case Window window -> rewriteWindow(window, rewriteNode(window.input()));
             case Sort sort -> sort.isLimited() ? rewriteLimit(sort) : rewriteNode(sort.input());
             case Join join when join.kind() == Join.Kind.INNER -> rewriteInnerJoin(join);

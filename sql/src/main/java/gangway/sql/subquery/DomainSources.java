@@ -1,5 +1,6 @@
 package gangway.sql.subquery;
 
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Conjuncts;
@@ -115,6 +116,7 @@ public final class DomainSources {
                                         || QueryNodes.getFreeIds(sort).isEmpty())
                         ? sort
                         : reduceNode(sort.input(), ids, isExact);
+            case ErrorBarrier _ -> node;
             case Window _, Generate _, Expand _, Mark _ ->
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
