@@ -82,9 +82,9 @@ final class MemoizingNode implements Node {
         }
     }
 
-    MemoizingNode(Node key, DataType keyType, Expression function, boolean isNullFalse, EvaluationContext context) {
+    MemoizingNode(Node key, DataType keyType, Expression function, Node compiledFunction, EvaluationContext context) {
         this.key = key;
-        this.function = NodeCompiler.compileFunction(function, isNullFalse, context);
+        this.function = compiledFunction;
         type = function.type();
         hasCalls = Expressions.containsNode(
                 function, node -> node instanceof Expression.Call || node instanceof Expression.Cast);

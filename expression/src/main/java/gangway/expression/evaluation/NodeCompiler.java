@@ -112,8 +112,9 @@ final class NodeCompiler {
                 ? MemoKeys.findKey(expression)
                 : null;
         if (key != null) {
+            Expression function = MemoKeys.replaceKey(expression, key);
             return new MemoizingNode(
-                    compileValue(key), key.type(), MemoKeys.replaceKey(expression, key), isNullFalse, context);
+                    compileValue(key), key.type(), function, compileFunction(function, isNullFalse, context), context);
         }
         RoundedProduct product = optimization == Optimization.NONE ? null : RoundedProduct.findIn(expression);
         if (product != null) {
@@ -206,9 +207,17 @@ final class NodeCompiler {
     }
 
     private Node compileComparedValue(Expression operand) {
-        return operand instanceof Cast cast && CastKernels.isTimestampPromotion(cast)
-                ? new KernelNode(CastKernels.createSaturatingKernel(cast, context), true, compileValue(cast.operand()))
-                : compileValue(operand);
+        if (!(operand instanceof Cast cast && CastKernels.isTimestampPromotion(cast))) {
+            return compileValue(operand);
+        }
+        Expression key = optimization == Optimization.ALL ? MemoKeys.findKey(cast) : null;
+        if (key == null) {
+            return new KernelNode(CastKernels.createSaturatingKernel(cast, context), true, compileValue(cast.operand()));
+        }
+        Expression function = MemoKeys.replaceKey(cast, key);
+        Node compiledFunction =
+                new NodeCompiler(Map.of(), context, Optimization.ALL_BUT_MEMOIZATION).compileComparedValue(function);
+        return new MemoizingNode(compileValue(key), key.type(), function, compiledFunction, context);
     }
 
     private static boolean isTimestampPromotion(Expression operand) {
