@@ -38,6 +38,9 @@ final class JoinEnumerator {
 
     private static final int MAX_TREES_PER_SET = 4;
 
+    /** A scalar subquery has one row, and the domain of a subquery's guard up to three. */
+    private static final double MAX_KEY_FACTOR_ROW_COUNT = 3;
+
     /** Aggregating below a join must be estimated to divide the row count by at least this. */
     private static final double MIN_AGGREGATION_REDUCTION = 3;
 
@@ -132,7 +135,7 @@ final class JoinEnumerator {
             List<Split> splits = new ArrayList<>();
             for (int leftMask = (mask - 1) & mask; leftMask > (mask ^ leftMask); leftMask = (leftMask - 1) & mask) {
                 Split split = findSplit(setsByMask[leftMask], setsByMask[mask ^ leftMask]);
-                if (split != null && !split.edge.isCrossProduct()) {
+                if (split != null && !isAvoidedProduct(split)) {
                     splits.add(split);
                 }
             }
@@ -155,10 +158,17 @@ final class JoinEnumerator {
         }
         Split best = Collections.min(
                 splits,
-                Comparator.comparing((Split split) -> split.edge.isCrossProduct())
+                Comparator.comparing(this::isAvoidedProduct)
                         .thenComparingDouble(Split::rowCount));
         sets.removeIf(set -> set.inputs == best.left.inputs || set.inputs == best.right.inputs);
         sets.add(joinSets(List.of(best)));
+    }
+
+    /** In {@code a.id = b.id + (SELECT ...)}, only the product of b and the subquery's row gives the join with a its key. */
+    private boolean isAvoidedProduct(Split split) {
+        return split.edge.isCrossProduct()
+                && !(Math.min(split.left.rowCount, split.right.rowCount) <= MAX_KEY_FACTOR_ROW_COUNT
+                        && graph.sharesKeyOperand(split.left.inputs, split.right.inputs));
     }
 
     private @Nullable Split findSplit(@Nullable JoinedSet first, @Nullable JoinedSet second) {

@@ -2,6 +2,7 @@ package gangway.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongPredicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.expression.ComparisonOperator;
@@ -199,6 +200,16 @@ final class JoinGraph {
             }
         }
         return columns;
+    }
+
+    /** Returns whether one operand of an equality uses both sets and the other neither, so that it is a key only after their join. */
+    boolean sharesKeyOperand(long left, long right) {
+        LongPredicate usesBoth = operand -> (operand & left) != 0 && (operand & right) != 0;
+        LongPredicate usesNeither = operand -> (operand & (left | right)) == 0;
+        return conjuncts.stream()
+                .anyMatch(conjunct -> conjunct.key != null
+                        && ((usesBoth.test(conjunct.probeInputs) && usesNeither.test(conjunct.buildInputs))
+                                || (usesBoth.test(conjunct.buildInputs) && usesNeither.test(conjunct.probeInputs))));
     }
 
     /** Returns the join of two disjoint sets, or null if {@code left} may not be joined with {@code right} yet. */

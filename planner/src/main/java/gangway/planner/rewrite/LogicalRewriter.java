@@ -54,8 +54,8 @@ public final class LogicalRewriter {
                     .filter(RowFailures::dependsOnValidConstants)
                     .forEach(checkedExpressions::add);
         }
-        QueryNode node =
-                FilterPushdown.pushFilters(BarrierRules.removeUnneededBarriers(FilterPushdown.pushFilters(pruned)));
+        QueryNode node = ScalarKeyOperands.moveToOuterInputs(FilterPushdown.pushFilters(pruned));
+        node = FilterPushdown.pushFilters(BarrierRules.removeUnneededBarriers(node));
         for (int round = 0; round < MAX_INFERENCE_ROUNDS; round++) {
             QueryNode inferred = PredicateInference.inferFilters(node);
             if (inferred == null) {
