@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import gangway.planner.rewrite.BarrierRules;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
@@ -346,6 +347,16 @@ final class SemiJoinReducer {
                         union.rows());
             case QueryNode.Filter _, QueryNode.Extend _, QueryNode.ErrorBarrier _ -> reduceInputs(node, keys, rowWork, hasRuntimeFilter);
             case QueryNode.Aggregate _ -> reduceInputs(node, keys, rowWork + GROUPED_ROW_WORK, hasRuntimeFilter);
+            case QueryNode.Sort sort
+            when BarrierRules.isBarrier(sort) ->
+                reduceInputs(
+                        node,
+                        keys.stream()
+                                .filter(key -> !RowFailures.canFailDeliberately(key.functions.probe(), /* hasChosenColumns= */ true))
+                                .toList(),
+                        // The view's joins come before the reader's, however selective those are.
+                        ScanEstimate.isFilteredScan(sort.input()) ? rowWork : rowWork + JOINED_ROW_WORK,
+                        hasRuntimeFilter);
             case QueryNode.Window window ->
                 reduceInputs(
                         node,

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which conditions pass the barriers of {@link ViewBarriers}, and which barriers are needed afterwards. */
-final class BarrierRules {
+public final class BarrierRules {
     /** What the joins, filters and projections directly above a node evaluate. Join planning may reorder all of them. */
     private enum Exposure {
         NO_CONDITION,
@@ -58,6 +58,7 @@ final class BarrierRules {
             // A projection is inlined into the conditions above it.
             case Extend _
             when exposure != Exposure.NO_CONDITION -> addConditions(exposure, QueryNodes.getExpressions(node));
+            case ErrorBarrier _ -> exposure;
             default -> Exposure.NO_CONDITION;
         };
         return QueryNodes.mapNode(node, input -> removeBarriers(input, inputExposure), UnaryOperator.identity());
@@ -72,7 +73,7 @@ final class BarrierRules {
                 : Exposure.INFALLIBLE_CONDITION;
     }
 
-    private static boolean isBarrier(Sort sort) {
+    public static boolean isBarrier(Sort sort) {
         return sort.limit() == null && sort.keys().isEmpty() && ViewBarriers.BARRIER_OFFSET.equals(sort.offset());
     }
 }
