@@ -111,6 +111,8 @@ final class ColumnPruner {
     /** Returns values in which any two rows of {@code node} differ, or null if none are known. */
     private static @Nullable List<? extends Expression> findUniqueKey(QueryNode node) {
         return switch (node) {
+            case ErrorBarrier barrier -> findUniqueKey(barrier.input());
+            case Join join when join.kind() == Join.Kind.SEMI -> findUniqueKey(join.left());
             case Aggregate groups -> Definition.getColumns(groups.keys());
             case Window window ->
                 window.functions().stream()

@@ -1,5 +1,6 @@
 package gangway.sql.algebra;
 
+import java.util.function.Predicate;
 import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
@@ -200,9 +201,12 @@ public final class QueryNodes {
     }
 
     public static boolean isVolatile(QueryNode tree) {
-        return listNodes(tree).stream()
-                .flatMap(node -> getExpressions(node).stream())
-                .anyMatch(FunctionRegistry::isVolatile);
+        return containsExpression(tree, FunctionRegistry::isVolatile);
+    }
+
+    /** Returns whether an expression of any node of {@code tree} satisfies {@code predicate}. */
+    public static boolean containsExpression(QueryNode tree, Predicate<Expression> predicate) {
+        return listNodes(tree).stream().flatMap(node -> getExpressions(node).stream()).anyMatch(predicate);
     }
 
     /** Returns whether no expression of {@code node} itself is volatile. */

@@ -37,6 +37,7 @@ final class CommonTables {
     /** The items that are being expanded, by their bodies. */
     private final IdentityHashMap<QueryBody, RecursionAnalyzer> recursions = new IdentityHashMap<>();
 
+    private final Set<Integer> visibleSharedIds = new HashSet<>();
     private final AnalysisContext context;
     private int nextRecursionId;
 
@@ -63,7 +64,10 @@ final class CommonTables {
             getUsage(table).referenceCount = 0;
             getUsage(table).sharedId = context.allocator.createSharedId();
         }
+        List<Integer> sharedIds = tables.stream().map(table -> getUsage(table).sharedId).toList();
+        visibleSharedIds.addAll(sharedIds);
         T result = analysis.apply(scope);
+        sharedIds.forEach(visibleSharedIds::remove);
         boolean mustRepeat = false;
         for (CommonTable table : tables) {
             Usage usage = getUsage(table);
@@ -113,6 +117,11 @@ final class CommonTables {
                 usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
                 Field.renameFields(result.fields(), table.columnNames(), name),
                 result.ordering());
+    }
+
+    /** Returns the shared ids of the items whose clauses enclose the query being analyzed. */
+    Set<Integer> getVisibleSharedIds() {
+        return Set.copyOf(visibleSharedIds);
     }
 
     /** Returns the analyzer of {@code body} if it is the body of an item, and otherwise null. */

@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.expression.ComparisonOperator;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
@@ -91,7 +92,7 @@ final class SubqueryGuards {
         }
         ids.stream()
                 .forEach(id ->
-                        context.deferredGuards.addCondition(id, requireNonNull(context.subqueries.get(id)), isReached));
+                        context.deferredGuards.addCondition(id, requireNonNull(context.subqueries.get(id)), isReached, context.commonTables.getVisibleSharedIds()));
         Definition<Expression> guard = context.allocator.defineColumn(isReached);
         context.subqueries.put(guard.column().index(), new Subquery.SharedValue(guard));
         ids.stream()
@@ -135,18 +136,29 @@ final class SubqueryGuards {
             if (node instanceof QueryNode.Shared) {
                 return node;
             }
-            UnaryOperator<Expression> mapper = value -> Predicates.dividesOrParses(value) ? addGuard(value) : value;
-            return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
+            QueryNode rewritten = QueryNodes.mapNode(node, this::guardUncorrelatedNode, UnaryOperator.identity());
+            return QueryNodes.mapNode(rewritten, UnaryOperator.identity(), value -> switch (rewritten) {
                 case QueryNode.Generate _ ->
                     Expressions.mapChildren(
                             value, argument -> Predicates.isInvariant(argument) ? argument : addGuard(argument));
-                case QueryNode.Filter _ ->
-                    Expressions.combineConjuncts(Expressions.splitConjuncts(value).stream()
-                            .map(mapper)
-                            .toList());
-                case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
+                case QueryNode.Filter _ -> guardCondition(value);
+                // Under a false guard, an input can have a value that it otherwise would not, such as a count of 0.
+                case QueryNode.Join join
+                when join.kind() == QueryNode.Join.Kind.INNER && !QueryNodes.getFreeIds(join).isEmpty() -> guardCondition(value);
+                case QueryNode.Extend _, QueryNode.Aggregate _ -> guardIfDividesOrParses(value);
                 default -> value;
             });
+        }
+
+        /** An equality keeps its form, so that it can still become a join key. */
+        private Expression guardCondition(Expression condition) {
+            return condition instanceof And || (condition instanceof Expression.Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL)
+                    ? Expressions.mapChildren(condition, this::guardCondition)
+                    : guardIfDividesOrParses(condition);
+        }
+
+        private Expression guardIfDividesOrParses(Expression value) {
+            return Predicates.dividesOrParses(value) ? addGuard(value) : value;
         }
 
         private QueryNode guardNode(QueryNode node) {

@@ -37,6 +37,8 @@ public final class DomainSources {
     /** A source can contain earlier subqueries with their own sources, so without a limit each would double the tree. */
     private static final int MAX_SAFE_NODE_COUNT = 20;
 
+    private static final int MAX_GATE_NODE_COUNT = 50;
+
     private DomainSources() {}
 
     /**
@@ -59,6 +61,17 @@ public final class DomainSources {
                         .flatMap(node -> QueryNodes.getExpressions(node).stream())
                         .noneMatch(Predicates::canRejectRow);
         return isSafe ? source : null;
+    }
+
+    /** Like {@link #findSource}, for a {@link SubqueryGate}. Returns null if the source is large, or differs for each outer row or iteration. */
+    public static @Nullable QueryNode findInvariantSource(QueryNode outer, BitSet columnIds) {
+        QueryNode source = findSource(outer, columnIds);
+        List<QueryNode> nodes = QueryNodes.listNodes(source);
+        return nodes.size() <= MAX_GATE_NODE_COUNT
+                        && QueryNodes.getFreeIds(source).isEmpty()
+                        && nodes.stream().noneMatch(WorkTable.class::isInstance)
+                ? source
+                : null;
     }
 
     /** A source may omit the tables and conditions that connect or restrict the inputs of a join. */

@@ -200,7 +200,7 @@ public final class SubqueryJoins {
         if (test instanceof Comparison comparison) {
             return comparison.operator() == ComparisonOperator.EQUAL
                     ? joins.createMark(new Mark(outer, query, Constant.TRUE, test, result))
-                    : joins.joinLateral(outer, compareWithExtremes(query, comparison, result));
+                    : compareWithExtremes(outer, query, comparison, result);
         }
         if (!Repeatability.isRepeatable(query) && DependentJoins.isDependent(outer, query)) {
             return joins.joinLateral(outer, aggregateDisjunction(query, test, result));
@@ -239,7 +239,7 @@ public final class SubqueryJoins {
     }
 
     /** Uses the fact that {@code x < ANY (values)} is true exactly if {@code x < max(values)}, and its analogues. */
-    private QueryNode compareWithExtremes(QueryNode query, Comparison test, ColumnReference result) {
+    private QueryNode compareWithExtremes(QueryNode outer, QueryNode query, Comparison test, ColumnReference result) {
         List<AggregateFunction> functions = switch (test.operator()) {
             case LESS, LESS_OR_EQUAL -> List.of(AggregateFunction.MAX);
             case GREATER, GREATER_OR_EQUAL -> List.of(AggregateFunction.MIN);
@@ -261,7 +261,7 @@ public final class SubqueryJoins {
         Expression hasRows =
                 new Comparison(ComparisonOperator.GREATER, rowCount.column(), new Constant(0L, DataType.BIGINT));
         return new Extend(
-                new Aggregate(query, List.of(), aggregates),
+                joins.joinLateral(outer, new Aggregate(query, List.of(), aggregates)),
                 List.of(new Definition<>(result, new And(List.of(hasRows, new Or(disjuncts))))));
     }
 }
