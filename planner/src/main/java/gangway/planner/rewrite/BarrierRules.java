@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+import gangway.expression.Expressions;
 import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.Expression;
 import gangway.expression.function.RowFailures;
@@ -21,7 +22,13 @@ public final class BarrierRules {
     private enum Exposure {
         NO_CONDITION,
         INFALLIBLE_CONDITION,
-        FALLIBLE_CONDITION
+        FALLIBLE_CONDITION,
+        /** A join key converts a date, so {@link PredicateInference} may derive such a condition for any node below. */
+        DATE_KEY;
+
+        boolean canFail() {
+            return this == FALLIBLE_CONDITION || this == DATE_KEY;
+        }
     }
 
     private BarrierRules() {}
@@ -50,10 +57,11 @@ public final class BarrierRules {
 
     private static QueryNode removeBarriers(QueryNode node, Exposure exposure) {
         boolean isAnyBarrier = node instanceof ErrorBarrier || (node instanceof Sort sort && isBarrier(sort));
-        if (isAnyBarrier && exposure != Exposure.FALLIBLE_CONDITION) {
+        if (isAnyBarrier && !exposure.canFail()) {
             return removeBarriers(((QueryNode.Unary) node).input(), exposure);
         }
-        Exposure inputExposure = switch (node) {
+        Exposure inputExposure = exposure == Exposure.DATE_KEY ? exposure : switch (node) {
+            case Join join when hasDateKey(join) -> Exposure.DATE_KEY;
             case Filter _, Join _, Mark _ -> addConditions(exposure, QueryNodes.getExpressions(node));
             // A projection is inlined into the conditions above it.
             case Extend _
@@ -62,6 +70,10 @@ public final class BarrierRules {
             default -> Exposure.NO_CONDITION;
         };
         return QueryNodes.mapNode(node, input -> removeBarriers(input, inputExposure), UnaryOperator.identity());
+    }
+
+    private static boolean hasDateKey(Join join) {
+        return Expressions.containsNode(join.condition(), RowFailures::isDateConversion);
     }
 
     private static Exposure addConditions(Exposure exposure, List<Expression> conditions) {
