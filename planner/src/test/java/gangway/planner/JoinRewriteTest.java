@@ -2,6 +2,9 @@ package gangway.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import com.google.common.collect.MoreCollectors;
 import gangway.columnar.DataType;
 import gangway.plan.DistributedPlan;
@@ -118,10 +121,62 @@ class JoinRewriteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "WL9: a guard hides a join key that parses text", withExceptions = AssertionError.class)
     void keepsAParsedHashKeyOfAConditionalSubquery() {
         keepsTheHashKeyOfAConditionalSubquery(
                 "SELECT count(*) FROM shipments s, customers c WHERE s.lane_id = c.name::int");
+    }
+
+    @Test
+    @ExpectedToFail(value = "WL9: in LATERAL, a guard hides a join key of EXISTS", withExceptions = AssertionError.class)
+    void keepsAParsedHashKeyOfALateralSubquery() {
+        String sql = """
+                SELECT v FROM lanes, LATERAL (
+                    SELECT CASE WHEN region > 'a' THEN EXISTS (SELECT FROM events e, customers c WHERE e.delay = c.name::int) END) q (v)""";
+
+        assertThat(findNodes(sql, Join.class)).noneMatch(join -> join.keys().isEmpty() && join.type() == JoinType.MARK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1 FROM shipments s, events e WHERE %s",
+                "SELECT 1 FROM events e WHERE EXISTS (SELECT FROM shipments s WHERE %s)",
+                "SELECT 1 FROM events e WHERE NOT EXISTS (SELECT FROM shipments s WHERE %s)",
+                "SELECT EXISTS (SELECT FROM shipments s WHERE %s) FROM events e"
+            })
+    void joinsByHashOnAKeyWithAScalarSubquery(String template) {
+        String sql = template.formatted("s.shipment_id = e.trip_id + (SELECT max(lane_id) FROM lanes)");
+
+        assertThat(findNodes(sql, Join.class)).anyMatch(join -> !join.keys().isEmpty());
+    }
+
+    /** A key that converts a date could fail for a row that the view removes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        v.customer_id = c.customer_id | true
+        to_char(day, 'YYYY') = c.country | false
+        """)
+    void transfersOnlyInfallibleKeysThroughABarrier(String condition, boolean expectsTransfer) {
+        TableDefinition orders = catalog.addTable(
+                "orders",
+                new Distribution.Hashed(List.of(0), 16),
+                6_000_000,
+                new FakeCatalog.Column("shipment_id", DataType.BIGINT, 4_000_000),
+                new FakeCatalog.Column("customer_id", DataType.INTEGER, 100_000),
+                new FakeCatalog.Column("day", DataType.DATE, 3000));
+        catalog.addRelation(new ViewDefinition(
+                100,
+                new QualifiedName("public", "tracked_orders"),
+                orders.columns(),
+                "SELECT orders.* FROM orders JOIN events USING (shipment_id)",
+                List.of("public"),
+                List.of(orders.name(), catalog.getTable("events").name())));
+        String sql = """
+                SELECT count(*) FROM tracked_orders v
+                JOIN customers c ON %s WHERE name = 'a' AND extract(year FROM day) >= 1971""".formatted(condition);
+
+        assertThat(findNodes(sql, Join.class).stream().anyMatch(join -> join.type() == JoinType.SEMI && !join.keys().isEmpty()))
+                .isEqualTo(expectsTransfer);
     }
 
     /** A domain would be one more scan, which here is multiplied with the subquery's rows or repeated for each iteration. */

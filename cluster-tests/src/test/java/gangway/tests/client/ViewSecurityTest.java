@@ -118,6 +118,20 @@ class ViewSecurityTest extends ClientTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT day FROM finance.visible_events GROUP BY day",
+                "SELECT day FROM finance.visible_events UNION ALL SELECT NULL",
+                "SELECT day FROM finance.events EXCEPT ALL SELECT day FROM finance.events WHERE id = 1"
+            })
+    void infersNoDateConversionForAFilteredRow(String query) throws SQLException {
+        client.execute("CREATE OR REPLACE VIEW event_days AS " + query);
+
+        client.assertRows(
+                "SELECT count(day) FROM finance.pay LEFT JOIN event_days ON to_char(day, 'YYYY') = note WHERE note = '7'", "0");
+    }
+
     @Test
     void convertsNoDateOfAFilteredRow() throws SQLException {
         client.execute(

@@ -101,6 +101,36 @@ class EvaluatorTest {
         assertThat(durations).containsExactly(2_000_000_000L, 2_000_000_000L);
     }
 
+    /** Only a memo of the converted dates reserves memory. */
+    @Test
+    void memoizesTheSaturatingCastOfAComparedDate() {
+        List<Long> reservations = new ArrayList<>();
+        EvaluationContext context = new EvaluationContext() {
+            @Override
+            public SessionValues getSession() {
+                return SessionValues.DEFAULT;
+            }
+
+            @Override
+            public void reserveMemory(long byteCount) {
+                reservations.add(byteCount);
+            }
+        };
+        Evaluator evaluator = Evaluator.compile(
+                FunctionRegistry.resolveOperator(">", new ColumnReference(0, DataType.DATE), new ColumnReference(1, DataType.TIMESTAMPTZ)),
+                context);
+
+        // The last dates are beyond the range of timestamptz.
+        for (long firstDay : new long[] {1, 1001, 2001, 3001, 4001, 5001, 1_000_000_000}) {
+            long[] days = LongStream.range(firstDay, firstDay + 1000).toArray();
+            LongVector results = (LongVector) evaluator.evaluate(
+                    new Batch(days.length, new LongVector(days, null), new LongVector(new long[days.length], null)));
+
+            assertThat(Arrays.copyOf(results.values(), days.length)).containsOnly(1);
+        }
+        assertThat(reservations).isNotEmpty();
+    }
+
     @Test
     void normalizesComparisonWithParameterToColumnAndConstant() {
         ColumnReference column = new ColumnReference(0, DataType.INTEGER);
