@@ -6,8 +6,7 @@ The work on subquery removal, by reading.
 
 ## Symptom
 
-A division by zero in an inner row that matches no outer row fails a query that PostgreSQL completes. That remains so for a
-condition in the subquery's `WHERE`.
+A division by zero in an inner row that matches no outer row fails a query that PostgreSQL completes.
 
 ## Cause
 
@@ -21,14 +20,19 @@ distinct outer values. That caused regressions, and [VD6](VD6-guards-make-subque
 The domain itself failed too, also in 0.4.0: it omitted the outer query's joins, and so computed an outer column such as
 `code::int` for the rows that they remove. Below a column that divides or parses, it now keeps them.
 
-Two cases are open, and no fix was built for them. A condition without outer columns still runs at the scan. And the domain
+A conjunct of the subquery's `WHERE` that divides or parses no longer runs at the scan. Its table or view is first semi-joined with the
+outer values, below an `ErrorBarrier`. Each correlated inequality has its own semi join, because one takes linear time and two may not.
+
+Three cases are open. The semi join needs a source that `findSafeSource` accepts, which excludes a filtering view and an outer operand such
+as `o.id + 1`. It needs a correlated comparison on the same table, which must not be the padded side of an outer join. And the source
 may be a superset of the outer values, since it omits other joins and later conditions. PostgreSQL promises no order of conditions
 either: on 18, one `IN` and one `EXISTS` subquery of this kind failed too.
 
 ## Test
 
 `subquery_failures.slt`, which also runs on PostgreSQL; its query with `LIMIT 1` and three with a parsed or divided outer column failed without the fixes.
-`SqlDifferenceTest.subqueryDoesNotFilterRowsThatNoOuterRowMatches` is expected to fail.
+`SqlDifferenceTest.subqueryDoesNotFilterRowsThatNoOuterRowMatches` fails without the semi join.
+`subqueryDoesNotFilterRowsThatNoComputedKeyMatches` is expected to fail.
 
 ## Cost
 

@@ -138,6 +138,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
 - [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
+- [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
+- [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
@@ -352,7 +354,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [WL6: A subquery read a key expression instead of the key column](WL6-subquery-reads-key-expression.md)
 - [WL7: A whole row of a catalog table had its system columns](WL7-whole-row-has-system-columns.md)
 - [WL8: An aggregate with DISTINCT could not be ordered by its subquery](WL8-distinct-aggregate-ordered-by-subquery.md)
-- [WL9: Under CASE, a join key that parses text needs a nested loop (open)](WL9-guard-hides-parsed-join-key.md)
+- [WL9: Under CASE, a join key that parses text needs a nested loop (partly open)](WL9-guard-hides-parsed-join-key.md)
 - [WO1 (also VE3): A restore reported success with empty tables](WO1-restore-publishes-empty-tables.md)
 - [WO2: the loader dropped a named zone, and a time without colons](WO2-zone-and-time-dropped.md)
 - [WO3: the loader took a wrapped header for a title, and a repeated title for a row](WO3-titles-and-rows-confused.md)

@@ -20,14 +20,20 @@ The independent test of query answers. 0.4.0 has all four.
 
 ## Fix
 
-[KQ12](KQ12-errors-in-unmatched-rows.md) fixed 2 and 3. No fix was built for 1 and 4. The planner cannot tell the aggregate of
-`EXCEPT` from a `GROUP BY`, and a guard in `ON` would hide join keys, as in VD6.
+[KQ12](KQ12-errors-in-unmatched-rows.md) fixed 2 and 3.
+
+For 1, `EXCEPT` has an `ErrorBarrier`, which only conditions that cannot fail pass, and which is removed if it holds nothing back. A
+correlated `EXCEPT` with an inner join loses it and can still fail: the barrier separated that join from its keys, which took over 3 s
+instead of 0.03 s.
+
+For 4, the gate of [KQ5](KQ5-unguarded-subqueries.md) produces no false count. Where there is no gate, the condition of an inner join above a
+guard is guarded too. That of an outer join is not, because it would lose its keys.
 
 ## Test
 
-`subquery_failures.slt` has 2 and 3. In `SqlDifferenceTest`, `conditionSkipsTheRowsThatExceptRemoves` and
-`guardDoesNotFailAJoinCondition` are expected to fail.
+`subquery_failures.slt`, and in `SqlDifferenceTest`, `conditionSkipsTheRowsThatExceptRemoves` and `guardDoesNotFailAJoinCondition`.
+`conditionSkipsTheRowsThatACorrelatedExceptRemoves` is expected to fail.
 
 ## Cost
 
-That of KQ12.
+That of KQ5 and KQ12. A condition with arithmetic no longer reduces the input of `EXCEPT`.

@@ -59,5 +59,12 @@ not reordered with the reader's. A block with an infinite date is not pruned by 
 
 The independent test of this fix measured that (ZE1), on 6 million orders. With `extract(year FROM day) >= 2016`, a selective join with
 a view took 0.083 s instead of 0.008 s, and in the worst case 0.76 s instead of 0.010 s. `day >= '2016-01-01'` is unaffected.
-The saturating cast is not memoized (ZE7). Comparing a `date` column with a `timestamptz` column on 5 million rows took 0.122 s instead
-of 0.016 s in Europe/Berlin, and 0.031 s instead of 0.015 s in UTC. An explicit cast has the old speed.
+The saturating cast was not memoized (ZE7). Comparing a `date` column with a `timestamptz` column on 5 million rows took 0.122 s instead
+of 0.016 s in Europe/Berlin, and 0.031 s instead of 0.015 s in UTC. An explicit cast had the old speed.
+
+Both are fixed. `SemiJoinReducer` transfers the keys of a selective join through the barrier, unless they convert a date. On 3 million orders,
+a join with a view of a self-join takes 0.011 s instead of 0.050 s, against 0.007 s with a range. The joins are still not reordered.
+Moving the barrier above the reader's joins was built first. It helped neither `EXISTS` nor a left join, and made two other queries three
+times slower, one with an early aggregation and one with a limit. The cast is memoized: 0.027 s instead of 0.091 s in Europe/Berlin, against
+0.023 s for an explicit one. The tests are `JoinRewriteTest.transfersOnlyInfallibleKeysThroughABarrier` and
+`EvaluatorTest.memoizesTheSaturatingCastOfAComparedDate`.
