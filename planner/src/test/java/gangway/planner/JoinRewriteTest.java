@@ -2,14 +2,14 @@ package gangway.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.plan.catalog.QualifiedName;
-import gangway.plan.catalog.TableDefinition;
-import gangway.plan.catalog.ViewDefinition;
 import com.google.common.collect.MoreCollectors;
 import gangway.columnar.DataType;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Join;
@@ -127,7 +127,9 @@ class JoinRewriteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "WL9: in LATERAL, a guard hides a join key of EXISTS", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "WL9: in LATERAL, a guard hides a join key of EXISTS",
+            withExceptions = AssertionError.class)
     void keepsAParsedHashKeyOfALateralSubquery() {
         String sql = """
                 SELECT v FROM lanes, LATERAL (
@@ -175,7 +177,9 @@ class JoinRewriteTest {
                 SELECT count(*) FROM tracked_orders v
                 JOIN customers c ON %s WHERE name = 'a' AND extract(year FROM day) >= 1971""".formatted(condition);
 
-        assertThat(findNodes(sql, Join.class).stream().anyMatch(join -> join.type() == JoinType.SEMI && !join.keys().isEmpty()))
+        assertThat(findNodes(sql, Join.class).stream()
+                        .anyMatch(join ->
+                                join.type() == JoinType.SEMI && !join.keys().isEmpty()))
                 .isEqualTo(expectsTransfer);
     }
 

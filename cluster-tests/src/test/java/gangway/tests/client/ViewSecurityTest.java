@@ -129,7 +129,8 @@ class ViewSecurityTest extends ClientTestBase {
         client.execute("CREATE OR REPLACE VIEW event_days AS " + query);
 
         client.assertRows(
-                "SELECT count(day) FROM finance.pay LEFT JOIN event_days ON to_char(day, 'YYYY') = note WHERE note = '7'", "0");
+                "SELECT count(day) FROM finance.pay LEFT JOIN event_days ON to_char(day, 'YYYY') = note WHERE note = '7'",
+                "0");
     }
 
     @Test

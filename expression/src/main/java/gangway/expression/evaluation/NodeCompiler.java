@@ -212,7 +212,8 @@ final class NodeCompiler {
         }
         Expression key = optimization == Optimization.ALL ? MemoKeys.findKey(cast) : null;
         if (key == null) {
-            return new KernelNode(CastKernels.createSaturatingKernel(cast, context), true, compileValue(cast.operand()));
+            return new KernelNode(
+                    CastKernels.createSaturatingKernel(cast, context), true, compileValue(cast.operand()));
         }
         Expression function = MemoKeys.replaceKey(cast, key);
         Node compiledFunction =

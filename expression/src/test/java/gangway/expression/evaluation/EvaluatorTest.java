@@ -117,7 +117,8 @@ class EvaluatorTest {
             }
         };
         Evaluator evaluator = Evaluator.compile(
-                FunctionRegistry.resolveOperator(">", new ColumnReference(0, DataType.DATE), new ColumnReference(1, DataType.TIMESTAMPTZ)),
+                FunctionRegistry.resolveOperator(
+                        ">", new ColumnReference(0, DataType.DATE), new ColumnReference(1, DataType.TIMESTAMPTZ)),
                 context);
 
         // The last dates are beyond the range of timestamptz.

@@ -157,9 +157,7 @@ final class JoinEnumerator {
             }
         }
         Split best = Collections.min(
-                splits,
-                Comparator.comparing(this::isAvoidedProduct)
-                        .thenComparingDouble(Split::rowCount));
+                splits, Comparator.comparing(this::isAvoidedProduct).thenComparingDouble(Split::rowCount));
         sets.removeIf(set -> set.inputs == best.left.inputs || set.inputs == best.right.inputs);
         sets.add(joinSets(List.of(best)));
     }

@@ -2,7 +2,6 @@ package gangway.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongPredicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.expression.ComparisonOperator;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

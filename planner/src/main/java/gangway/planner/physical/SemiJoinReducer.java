@@ -1,6 +1,5 @@
 package gangway.planner.physical;
 
-import gangway.planner.rewrite.BarrierRules;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
@@ -15,6 +14,7 @@ import gangway.plan.node.JoinType;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinGraphBuilder.GraphInput;
+import gangway.planner.rewrite.BarrierRules;
 import gangway.sql.algebra.Nullability;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
@@ -345,14 +345,16 @@ final class SemiJoinReducer {
                                 .toList(),
                         union.columns(),
                         union.rows());
-            case QueryNode.Filter _, QueryNode.Extend _, QueryNode.ErrorBarrier _ -> reduceInputs(node, keys, rowWork, hasRuntimeFilter);
+            case QueryNode.Filter _, QueryNode.Extend _, QueryNode.ErrorBarrier _ ->
+                reduceInputs(node, keys, rowWork, hasRuntimeFilter);
             case QueryNode.Aggregate _ -> reduceInputs(node, keys, rowWork + GROUPED_ROW_WORK, hasRuntimeFilter);
             case QueryNode.Sort sort
             when BarrierRules.isBarrier(sort) ->
                 reduceInputs(
                         node,
                         keys.stream()
-                                .filter(key -> !RowFailures.canFailDeliberately(key.functions.probe(), /* hasChosenColumns= */ true))
+                                .filter(key -> !RowFailures.canFailDeliberately(
+                                        key.functions.probe(), /* hasChosenColumns= */ true))
                                 .toList(),
                         // The view's joins come before the reader's, however selective those are.
                         ScanEstimate.isFilteredScan(sort.input()) ? rowWork : rowWork + JOINED_ROW_WORK,

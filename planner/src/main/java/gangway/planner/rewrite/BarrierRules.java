@@ -1,10 +1,10 @@
 package gangway.planner.rewrite;
 
-import gangway.expression.Expressions;
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.RowFailures;
 import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
 import gangway.sql.algebra.QueryNode.Join;
@@ -60,15 +60,17 @@ public final class BarrierRules {
         if (isAnyBarrier && !exposure.canFail()) {
             return removeBarriers(((QueryNode.Unary) node).input(), exposure);
         }
-        Exposure inputExposure = exposure == Exposure.DATE_KEY ? exposure : switch (node) {
-            case Join join when hasDateKey(join) -> Exposure.DATE_KEY;
-            case Filter _, Join _, Mark _ -> addConditions(exposure, QueryNodes.getExpressions(node));
-            // A projection is inlined into the conditions above it.
-            case Extend _
-            when exposure != Exposure.NO_CONDITION -> addConditions(exposure, QueryNodes.getExpressions(node));
-            case ErrorBarrier _ -> exposure;
-            default -> Exposure.NO_CONDITION;
-        };
+        Exposure inputExposure = exposure == Exposure.DATE_KEY
+                ? exposure
+                : switch (node) {
+                    case Join join when hasDateKey(join) -> Exposure.DATE_KEY;
+                    case Filter _, Join _, Mark _ -> addConditions(exposure, QueryNodes.getExpressions(node));
+                    // A projection is inlined into the conditions above it.
+                    case Extend _
+                    when exposure != Exposure.NO_CONDITION -> addConditions(exposure, QueryNodes.getExpressions(node));
+                    case ErrorBarrier _ -> exposure;
+                    default -> Exposure.NO_CONDITION;
+                };
         return QueryNodes.mapNode(node, input -> removeBarriers(input, inputExposure), UnaryOperator.identity());
     }
 

@@ -1,6 +1,5 @@
 package gangway.planner.rewrite;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -10,6 +9,7 @@ import gangway.expression.WindowFunction;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
@@ -79,7 +79,16 @@ final class ColumnPruner {
                         aggregate.aggregates().stream()
                                 .filter(call -> requiredIds.get(call.column().index()))
                                 .toList());
-            case Filter _, Generate _, Expand _, Sort _, ErrorBarrier _, Join _, Mark _, Recursion _, WorkTable _, Shared _ -> node;
+            case Filter _,
+                    Generate _,
+                    Expand _,
+                    Sort _,
+                    ErrorBarrier _,
+                    Join _,
+                    Mark _,
+                    Recursion _,
+                    WorkTable _,
+                    Shared _ -> node;
         };
     }
 

@@ -3,7 +3,6 @@ package gangway.planner.rewrite;
 import static gangway.sql.algebra.QueryNodes.addFilter;
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Streams;
 import gangway.expression.Checkpoints;
 import gangway.expression.ComparisonOperator;
@@ -22,6 +21,7 @@ import gangway.sql.algebra.Nullability;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;

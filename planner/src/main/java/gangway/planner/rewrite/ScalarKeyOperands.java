@@ -19,7 +19,8 @@ final class ScalarKeyOperands {
     private ScalarKeyOperands() {}
 
     static QueryNode moveToOuterInputs(QueryNode original) {
-        return moveSubqueries(QueryNodes.mapNode(original, ScalarKeyOperands::moveToOuterInputs, UnaryOperator.identity()));
+        return moveSubqueries(
+                QueryNodes.mapNode(original, ScalarKeyOperands::moveToOuterInputs, UnaryOperator.identity()));
     }
 
     private static QueryNode moveSubqueries(QueryNode node) {
@@ -28,11 +29,16 @@ final class ScalarKeyOperands {
             when (join.kind() == Join.Kind.SEMI || join.kind() == Join.Kind.ANTI)
                     && join.right() instanceof Join product
                     && completesOuterOperand(product, join, join.left()) ->
-                moveSubqueries(new Join(join.kind(), replaceLeft(product, join.left()), product.left(), join.condition()));
+                moveSubqueries(
+                        new Join(join.kind(), replaceLeft(product, join.left()), product.left(), join.condition()));
             case Mark mark
             when mark.right() instanceof Join product && completesOuterOperand(product, mark, mark.left()) ->
                 moveSubqueries(new Mark(
-                        replaceLeft(product, mark.left()), product.left(), mark.condition(), mark.membershipTest(), mark.mark()));
+                        replaceLeft(product, mark.left()),
+                        product.left(),
+                        mark.condition(),
+                        mark.membershipTest(),
+                        mark.mark()));
             default -> node;
         };
     }
@@ -44,10 +50,12 @@ final class ScalarKeyOperands {
                 && DependentJoins.hasOneRow(product.right())
                 && QueryNodes.getExpressions(join).stream()
                         .flatMap(condition -> Expressions.splitConjuncts(condition).stream())
-                        .filter(conjunct -> conjunct instanceof Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL)
+                        .filter(conjunct -> conjunct instanceof Comparison comparison
+                                && comparison.operator() == ComparisonOperator.EQUAL)
                         .flatMap(equality -> Expressions.getChildren(equality).stream())
                         .map(Expressions::getColumnIndexes)
-                        .anyMatch(ids -> ids.intersects(QueryNodes.getOutputIds(outer)) && ids.intersects(QueryNodes.getOutputIds(product.right())));
+                        .anyMatch(ids -> ids.intersects(QueryNodes.getOutputIds(outer))
+                                && ids.intersects(QueryNodes.getOutputIds(product.right())));
     }
 
     private static Join replaceLeft(Join product, QueryNode left) {

@@ -2,7 +2,6 @@ package gangway.planner.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.expression.Expression;
@@ -11,6 +10,7 @@ import gangway.expression.Expression.Constant;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
 import gangway.sql.algebra.QueryNode.Join;

@@ -1,7 +1,5 @@
 package gangway.sql.algebra;
 
-import java.util.function.Predicate;
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -11,6 +9,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
@@ -32,6 +31,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +206,9 @@ public final class QueryNodes {
 
     /** Returns whether an expression of any node of {@code tree} satisfies {@code predicate}. */
     public static boolean containsExpression(QueryNode tree, Predicate<Expression> predicate) {
-        return listNodes(tree).stream().flatMap(node -> getExpressions(node).stream()).anyMatch(predicate);
+        return listNodes(tree).stream()
+                .flatMap(node -> getExpressions(node).stream())
+                .anyMatch(predicate);
     }
 
     /** Returns whether no expression of {@code node} itself is volatile. */

@@ -64,7 +64,8 @@ final class CommonTables {
             getUsage(table).referenceCount = 0;
             getUsage(table).sharedId = context.allocator.createSharedId();
         }
-        List<Integer> sharedIds = tables.stream().map(table -> getUsage(table).sharedId).toList();
+        List<Integer> sharedIds =
+                tables.stream().map(table -> getUsage(table).sharedId).toList();
         visibleSharedIds.addAll(sharedIds);
         T result = analysis.apply(scope);
         sharedIds.forEach(visibleSharedIds::remove);

@@ -2,29 +2,29 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Constant;
-import gangway.sql.subquery.SubqueryGate;
-import gangway.sql.algebra.Repeatability;
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.Repeatability;
 import gangway.sql.subquery.DomainSources;
 import gangway.sql.subquery.Subquery;
+import gangway.sql.subquery.SubqueryGate;
 import gangway.sql.subquery.SubqueryJoins;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guards the operations of an uncorrelated subquery that {@link SubqueryGuards} leaves, such as arithmetic that can
@@ -71,12 +71,14 @@ final class DeferredGuards {
                 .orElseThrow());
         BitSet guardIds = Expressions.getColumnIndexes(guard.column());
         QueryNode extended = QueryNodes.addColumns(outer, List.of(guard));
-        boolean hasGuards = !QueryNodes.getFreeIds(requireNonNull(findQuery(subquery))).isEmpty();
+        boolean hasGuards =
+                !QueryNodes.getFreeIds(requireNonNull(findQuery(subquery))).isEmpty();
         // With guards, the subquery needs the source in any case.
         if (!hasGuards && DomainSources.findSafeSource(extended, guardIds) == null) {
             return joins.attachSubquery(outer, subquery);
         }
-        QueryNode gated = hasGuards || needsGate(query.node) ? attachGatedQuery(extended, guard.column(), subquery, query) : null;
+        QueryNode gated =
+                hasGuards || needsGate(query.node) ? attachGatedQuery(extended, guard.column(), subquery, query) : null;
         if (gated != null) {
             return gated;
         }
@@ -91,7 +93,8 @@ final class DeferredGuards {
     }
 
     /** Joins {@code query} in place of the query of {@code subquery}. Returns null if {@code outer} has no source for a gate. */
-    private @Nullable QueryNode attachGatedQuery(QueryNode outer, ColumnReference guard, Subquery subquery, UnguardedQuery query) {
+    private @Nullable QueryNode attachGatedQuery(
+            QueryNode outer, ColumnReference guard, Subquery subquery, UnguardedQuery query) {
         QueryNode source = DomainSources.findInvariantSource(outer, Expressions.getColumnIndexes(guard));
         if (source == null) {
             return null;
@@ -99,7 +102,8 @@ final class DeferredGuards {
         if (!Repeatability.isRepeatable(source)) {
             return attachGatedQuery(new QueryNode.Shared(allocator.createSharedId(), outer), guard, subquery, query);
         }
-        QueryNode gated = new SubqueryGate(allocator, source, guard, query.outerSharedIds::contains).gateSubquery(query.node);
+        QueryNode gated =
+                new SubqueryGate(allocator, source, guard, query.outerSharedIds::contains).gateSubquery(query.node);
         return subquery instanceof Subquery.AnyRow any
                 ? joins.attachSubquery(outer, new Subquery.AnyRow(gated, any.test(), any.result()))
                 : new QueryNode.Join(QueryNode.Join.Kind.LEFT, outer, gated, Constant.TRUE);
@@ -116,7 +120,9 @@ final class DeferredGuards {
     private static Subquery guardSubquery(Subquery subquery, Expression guard) {
         return switch (subquery) {
             case Subquery.SingleRow row -> new Subquery.SingleRow(guardNode(row.query(), guard));
-            case Subquery.AnyRow any when any.test().equals(Constant.TRUE) -> new Subquery.AnyRow(guardNode(any.query(), guard), any.test(), any.result());
+            case Subquery.AnyRow any
+            when any.test().equals(Constant.TRUE) ->
+                new Subquery.AnyRow(guardNode(any.query(), guard), any.test(), any.result());
             // A correlated membership test can need a nested loop.
             case Subquery.AnyRow _, Subquery.SharedValue _ -> subquery;
         };

@@ -1,6 +1,5 @@
 package gangway.sql.analysis;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -17,6 +16,7 @@ import gangway.expression.function.TypeCoercion;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Generate;
 import gangway.sql.algebra.QueryNode.Union;
 import gangway.sql.algebra.QueryNodes;
@@ -128,7 +128,8 @@ final class SetOperationAnalyzer {
                 QueryNodes.addColumns(inputs.inputs().getFirst(), left),
                 QueryNodes.addColumns(inputs.inputs().getLast(), right),
                 Expressions.combineConjuncts(conjuncts));
-        return new AnalyzedQuery(addBarrierIfExcept(operation, join), fields, List.of()).groupByFields(context.allocator, List.of());
+        return new AnalyzedQuery(addBarrierIfExcept(operation, join), fields, List.of())
+                .groupByFields(context.allocator, List.of());
     }
 
     private AnalyzedQuery repeatByCounts(SetOperation operation, Union union, List<Field> fields) {
@@ -152,7 +153,8 @@ final class SetOperationAnalyzer {
         Expression copies =
                 FunctionRegistry.resolveFunction("generate_series", List.of(Literals.createInteger(1), copyCount));
         return new AnalyzedQuery(
-                addBarrierIfExcept(operation, new Generate(groups.node(), List.of(context.allocator.defineColumn(copies)))),
+                addBarrierIfExcept(
+                        operation, new Generate(groups.node(), List.of(context.allocator.defineColumn(copies)))),
                 groups.fields(),
                 List.of());
     }

@@ -2,8 +2,8 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.expression.ComparisonOperator;
 import gangway.columnar.DataType;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
@@ -91,8 +91,11 @@ final class SubqueryGuards {
             return;
         }
         ids.stream()
-                .forEach(id ->
-                        context.deferredGuards.addCondition(id, requireNonNull(context.subqueries.get(id)), isReached, context.commonTables.getVisibleSharedIds()));
+                .forEach(id -> context.deferredGuards.addCondition(
+                        id,
+                        requireNonNull(context.subqueries.get(id)),
+                        isReached,
+                        context.commonTables.getVisibleSharedIds()));
         Definition<Expression> guard = context.allocator.defineColumn(isReached);
         context.subqueries.put(guard.column().index(), new Subquery.SharedValue(guard));
         ids.stream()
@@ -144,7 +147,8 @@ final class SubqueryGuards {
                 case QueryNode.Filter _ -> guardCondition(value);
                 // Under a false guard, an input can have a value that it otherwise would not, such as a count of 0.
                 case QueryNode.Join join
-                when join.kind() == QueryNode.Join.Kind.INNER && !QueryNodes.getFreeIds(join).isEmpty() -> guardCondition(value);
+                when join.kind() == QueryNode.Join.Kind.INNER
+                        && !QueryNodes.getFreeIds(join).isEmpty() -> guardCondition(value);
                 case QueryNode.Extend _, QueryNode.Aggregate _ -> guardIfDividesOrParses(value);
                 default -> value;
             });
@@ -152,7 +156,9 @@ final class SubqueryGuards {
 
         /** An equality keeps its form, so that it can still become a join key. */
         private Expression guardCondition(Expression condition) {
-            return condition instanceof And || (condition instanceof Expression.Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL)
+            return condition instanceof And
+                            || (condition instanceof Expression.Comparison comparison
+                                    && comparison.operator() == ComparisonOperator.EQUAL)
                     ? Expressions.mapChildren(condition, this::guardCondition)
                     : guardIfDividesOrParses(condition);
         }

@@ -2,7 +2,6 @@ package gangway.sql.subquery;
 
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
@@ -24,6 +23,7 @@ import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;
@@ -176,7 +176,8 @@ final class Decorrelator {
             case Expand expand -> rewriteRowOperator(expand);
             // The predicates that connect the inputs of an inner join would move above the barrier.
             case ErrorBarrier barrier ->
-                QueryNodes.listNodes(barrier).stream().anyMatch(input -> input instanceof Join join && join.kind() == Join.Kind.INNER)
+                QueryNodes.listNodes(barrier).stream()
+                                .anyMatch(input -> input instanceof Join join && join.kind() == Join.Kind.INNER)
                         ? rewriteNode(barrier.input())
                         : rewriteRowOperator(barrier);
             case Window window -> rewriteWindow(window, rewriteNode(window.input()));
@@ -379,7 +380,10 @@ final class Decorrelator {
     private Result removeUnmatchedRows(Result input) {
         return input.withNode(addSemiJoin(
                 input.node(),
-                input.predicates().stream().map(this::findKeyComparison).filter(Objects::nonNull).toList()));
+                input.predicates().stream()
+                        .map(this::findKeyComparison)
+                        .filter(Objects::nonNull)
+                        .toList()));
     }
 
     /** Keeps the rows of {@code node} for which an outer row satisfies {@code comparisons}, or all if there is no safe source. */
@@ -388,7 +392,10 @@ final class Decorrelator {
         List<Expression> conjuncts = new ArrayList<>();
         for (Comparison comparison : comparisons) {
             outerKeys.add(allocator.defineColumn(comparison.right()));
-            conjuncts.add(new Comparison(comparison.operator(), comparison.left(), outerKeys.getLast().column()));
+            conjuncts.add(new Comparison(
+                    comparison.operator(),
+                    comparison.left(),
+                    outerKeys.getLast().column()));
         }
         QueryNode source = outerKeys.isEmpty()
                 ? null
@@ -408,11 +415,17 @@ final class Decorrelator {
         UnaryOperator<QueryNode> restrictor = input -> restrictTables(input, columnIds, predicates);
         return switch (node) {
             case Filter _, Extend _ -> QueryNodes.mapNode(node, restrictor, UnaryOperator.identity());
-            case Join(Join.Kind kind, QueryNode left, QueryNode right, Expression condition) when kind != Join.Kind.FULL ->
-                new Join(kind, restrictor.apply(left), kind == Join.Kind.INNER ? restrictor.apply(right) : right, condition);
+            case Join(Join.Kind kind, QueryNode left, QueryNode right, Expression condition)
+            when kind != Join.Kind.FULL ->
+                new Join(
+                        kind,
+                        restrictor.apply(left),
+                        kind == Join.Kind.INNER ? restrictor.apply(right) : right,
+                        condition);
             case Scan _ -> restrictTable(node, predicates);
             // Such as the barrier of a view.
-            case Sort sort when sort.isLimited() && QueryNodes.getFreeIds(sort).isEmpty() -> restrictTable(node, predicates);
+            case Sort sort
+            when sort.isLimited() && QueryNodes.getFreeIds(sort).isEmpty() -> restrictTable(node, predicates);
             default -> node;
         };
     }
@@ -424,8 +437,12 @@ final class Decorrelator {
                 .filter(Objects::nonNull)
                 .filter(comparison -> Conjuncts.usesOnly(comparison.left(), outputIds))
                 .toList();
-        List<Comparison> comparisons = candidates.stream().filter(comparison -> !Predicates.canRejectRow(comparison)).toList();
-        List<Comparison> keys = comparisons.stream().filter(comparison -> findKeyComparison(comparison) != null).toList();
+        List<Comparison> comparisons = candidates.stream()
+                .filter(comparison -> !Predicates.canRejectRow(comparison))
+                .toList();
+        List<Comparison> keys = comparisons.stream()
+                .filter(comparison -> findKeyComparison(comparison) != null)
+                .toList();
         if (keys.isEmpty() && !comparisons.equals(candidates)) {
             // Without a barrier, the join can restrict the scan by all of its bounds.
             return table;
@@ -452,7 +469,10 @@ final class Decorrelator {
         }
         // A conjunct that divides or parses must not see the rows that match no outer row.
         QueryNode restricted = restrictTables(
-                input.node(), QueryNodes.getColumnIds(local.stream().filter(Predicates::dividesOrParses).toList()), predicates);
+                input.node(),
+                QueryNodes.getColumnIds(
+                        local.stream().filter(Predicates::dividesOrParses).toList()),
+                predicates);
         return new Result(QueryNodes.addFilter(restricted, local), predicates, input.bindings());
     }
 

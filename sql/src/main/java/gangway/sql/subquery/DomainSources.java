@@ -1,12 +1,12 @@
 package gangway.sql.subquery;
 
-import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Conjuncts;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.ErrorBarrier;
 import gangway.sql.algebra.QueryNode.Expand;
 import gangway.sql.algebra.QueryNode.Extend;
 import gangway.sql.algebra.QueryNode.Filter;

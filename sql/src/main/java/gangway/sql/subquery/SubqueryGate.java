@@ -1,13 +1,12 @@
 package gangway.sql.subquery;
 
-import gangway.expression.AggregateFunction;
 import gangway.columnar.DataType;
-import gangway.sql.algebra.AggregateComputation;
-import gangway.sql.algebra.Definition;
-import java.util.function.IntPredicate;
+import gangway.expression.AggregateFunction;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
+import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.ColumnAllocator;
+import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Aggregate;
@@ -20,6 +19,7 @@ import gangway.sql.algebra.Repeatability;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -37,19 +37,24 @@ public final class SubqueryGate {
     private final QueryNode gate;
 
     /** Creates a gate that is open if {@code guard} is true in a row of {@code source}, which must be uncorrelated and repeatable. */
-    public SubqueryGate(ColumnAllocator allocator, QueryNode source, ColumnReference guard, IntPredicate hasOtherReaders) {
+    public SubqueryGate(
+            ColumnAllocator allocator, QueryNode source, ColumnReference guard, IntPredicate hasOtherReaders) {
         this.hasOtherReaders = hasOtherReaders;
         this.allocator = allocator;
         // As a filter, guard would move into source, and could fail for the rows that its joins remove.
-        Definition<AggregateComputation> isNeeded = allocator.defineAggregate(AggregateComputation.of(AggregateFunction.BOOL_OR, DataType.BOOLEAN, guard));
+        Definition<AggregateComputation> isNeeded =
+                allocator.defineAggregate(AggregateComputation.of(AggregateFunction.BOOL_OR, DataType.BOOLEAN, guard));
         QueryNode row = new Filter(new Aggregate(source, List.of(), List.of(isNeeded)), isNeeded.column());
         // The guard of an enclosing subquery skips shared queries.
-        gate = QueryNodes.containsExpression(source, Predicates::dividesOrParses) ? row : new Shared(allocator.createSharedId(), row);
+        gate = QueryNodes.containsExpression(source, Predicates::dividesOrParses)
+                ? row
+                : new Shared(allocator.createSharedId(), row);
     }
 
     /** Returns a query that equals {@code query} if the gate is open, and otherwise cannot fail. */
     public QueryNode gateSubquery(QueryNode query) {
-        if (query instanceof QueryNode.Extend extend && QueryNodes.getExpressions(extend).stream().allMatch(Predicates::cannotFail)) {
+        if (query instanceof QueryNode.Extend extend
+                && QueryNodes.getExpressions(extend).stream().allMatch(Predicates::cannotFail)) {
             return QueryNodes.replaceInput(extend, gateSubquery(extend.input()));
         }
         // Nothing above this aggregate can fail for the row of an empty input.
@@ -68,9 +73,12 @@ public final class SubqueryGate {
 
     /** The gated copies get an id of their own, so any other readers evaluate the query separately, and must get the same rows. */
     private QueryNode gateSharedQuery(Shared shared) {
-        boolean canBeSeparated = !hasOtherReaders.test(shared.id()) || Repeatability.isRepeatable(shared.query(), shared.id());
+        boolean canBeSeparated =
+                !hasOtherReaders.test(shared.id()) || Repeatability.isRepeatable(shared.query(), shared.id());
         return canBeSeparated && QueryNodes.containsExpression(shared, Predicates::dividesOrParses)
-                ? new Shared(gatedSharedIds.computeIfAbsent(shared.id(), _ -> allocator.createSharedId()), gateQuery(shared.query()))
+                ? new Shared(
+                        gatedSharedIds.computeIfAbsent(shared.id(), _ -> allocator.createSharedId()),
+                        gateQuery(shared.query()))
                 : shared;
     }
 
