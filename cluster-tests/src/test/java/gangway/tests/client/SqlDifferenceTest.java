@@ -73,7 +73,6 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "KQ5: CASE does not guard a recursive subquery", withExceptions = AssertionError.class)
     void branchThatNoRowTakesDoesNotRunItsRecursion() {
         assertSucceeds("""
                 SELECT CASE WHEN is_checked THEN (
@@ -88,24 +87,43 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "KQ12: a subquery's filter runs for unmatched rows", withExceptions = AssertionError.class)
     void subqueryDoesNotFilterRowsThatNoOuterRowMatches() {
         assertSucceeds(
                 "SELECT (SELECT count(*) FROM lines l WHERE l.id <> o.id AND 10 / quantity > 1) FROM orders o WHERE id % 2 = 0");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "WQ3: a condition runs for the rows that EXCEPT removes",
-            withExceptions = AssertionError.class)
     void conditionSkipsTheRowsThatExceptRemoves() {
         assertSucceeds("SELECT * FROM (SELECT quantity FROM lines EXCEPT SELECT 0) q WHERE 1 / quantity > 0");
     }
 
     @Test
+    @ExpectedToFail(value = "KQ5: CASE does not guard a volatile shared item", withExceptions = AssertionError.class)
+    void branchThatNoRowTakesDoesNotRunAVolatileSharedItem() {
+        assertSucceeds("""
+                WITH w AS (SELECT max(1 / quantity + random()) AS n FROM lines)
+                SELECT CASE WHEN is_checked THEN (SELECT x.n + y.n FROM w x, w y) END FROM orders""");
+    }
+
+    @Test
+    @ExpectedToFail(value = "KQ12: a computed outer key has no safe source", withExceptions = AssertionError.class)
+    void subqueryDoesNotFilterRowsThatNoComputedKeyMatches() {
+        assertSucceeds(
+                "SELECT (SELECT count(*) FROM lines l WHERE l.id <> o.id + 1 AND 10 / quantity > 1) FROM orders o WHERE id = 1");
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "WQ3: a false guard gives an ON condition a count of 0",
+            value = "WQ3: a correlated EXCEPT with a join has no barrier",
             withExceptions = AssertionError.class)
+    void conditionSkipsTheRowsThatACorrelatedExceptRemoves() {
+        assertSucceeds("""
+                SELECT * FROM orders o, LATERAL (
+                    SELECT l.quantity FROM lines l JOIN lines m USING (id) WHERE l.id >= o.id EXCEPT SELECT 0) q
+                WHERE 1 / quantity > 0""");
+    }
+
+    @Test
     void guardDoesNotFailAJoinCondition() {
         assertSucceeds("""
                 SELECT CASE WHEN id > 1 THEN (
