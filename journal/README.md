@@ -122,6 +122,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
+- [AH1: queued HTTP writes failed while the workers of a cluster started](AH1-queued-writes-fail-while-workers-start.md)
 - [AO1: after a backward clock step, a stopping coordinator kept its sessions](AO1-clock-step-stops-session-drain.md)
 - [AO2: waits and run times included clock steps (open for clocks that disagree)](AO2-durations-include-clock-steps.md)
 - [AO4: a restore left no Catalog statement event](AO4-restore-is-not-logged.md)
@@ -409,8 +410,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [YS4: a snapshot could not read an empty dropped table after a drain](YS4-snapshot-of-empty-dropped-table.md)
 - [YS5: `gangway.shards` omitted the repair of a dropped table's retained files](YS5-shards-omits-dropped-tables.md)
 - [YS6: the files of a manager that stopped during its catch-up were not repaired](YS6-catch-up-files-not-repaired.md)
-- [YS7: a commit counts a file that was damaged after its `fsync` (open)](YS7-commit-counts-damaged-file.md)
-- [YS6: the files of a manager that stopped during its catch-up are not repaired (open)](YS6-catch-up-files-not-repaired.md)
 - [YS7: a commit counted a file that was damaged after its `fsync`](YS7-commit-counts-damaged-file.md)
 - [YW1: A write of wide generated rows failed with 53200](YW1-generated-rows-exceed-session-memory.md)
 - [ZB1: a first row of missing values was refused as a row of units](ZB1-null-row-taken-for-units.md)
@@ -433,8 +432,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
-- [ZF5: a backlog of small files fills a worker's heap (open)](ZF5-files-fill-the-heap.md)
+- [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)
-- [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)

@@ -11,14 +11,56 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 final class ClusterLifecycleTest {
     private static final int TICKET_COUNT = 6;
+
+    @Test
+    void queuedHttpWritesWaitForWorkersThatStartLate() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 3)) {
+            cluster.executeSql("CREATE TABLE parcels (id int)", "GRANT INSERT ON parcels TO PUBLIC");
+            Map<String, String> statementsByTeam = Map.of(
+                    "inserter", "INSERT INTO parcels VALUES (1)",
+                    "creator", "CREATE TABLE creator.created (id int)",
+                    "copier", "CREATE TABLE copier.copied AS SELECT 2 AS id");
+            for (var statement : statementsByTeam.entrySet()) {
+                String team = statement.getKey();
+                cluster.executeSql(
+                        "CREATE TEAM " + team,
+                        "CREATE SCHEMA %s AUTHORIZATION %s".formatted(team, team),
+                        "ALTER TEAM " + team + " PAUSE");
+                HttpResponse<String> response = cluster.sendHttp(
+                        0, team, "POST", "/v1/queries", "{\"sql\": \"%s\"}".formatted(statement.getValue()));
+                assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+            }
+            List.of("worker-0", "worker-1", "worker-2").forEach(cluster::killNode);
+            waitUntilAsserted(() -> assertThat(
+                            cluster.queryRows("SELECT DISTINCT state FROM gangway.nodes WHERE role = 'worker'"))
+                    .containsExactly("dead"));
+            for (String team : statementsByTeam.keySet()) {
+                cluster.executeSql("ALTER TEAM " + team + " RESUME");
+            }
+
+            for (int index = 0; index < 3; index++) {
+                // Long enough for all attempts of a statement that does not wait.
+                Thread.sleep(Duration.ofSeconds(index == 1 ? 25 : 4));
+                cluster.startNode("worker-" + index);
+            }
+
+            String ticketQuery = "SELECT state FROM gangway.tickets WHERE team <> 'admin'";
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(ticketQuery)).doesNotContain("queued", "running"));
+            assertThat(cluster.queryRows(ticketQuery)).containsOnly("succeeded");
+            assertThat(cluster.queryRows("TABLE parcels UNION ALL TABLE creator.created UNION ALL TABLE copier.copied"))
+                    .containsExactlyInAnyOrder("1", "2");
+        }
+    }
 
     @Test
     void restartKeepsDataTeamsAndQueuedHttpTickets() throws Exception {

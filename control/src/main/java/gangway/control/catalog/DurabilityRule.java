@@ -6,10 +6,12 @@ import gangway.columnar.SqlState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replicas have the files of one write, and whether they are enough for its commit. */
-final class DurabilityRule {
+public final class DurabilityRule {
     static final int MIN_DURABLE_COUNT = 2;
 
     private final Table table;
@@ -26,6 +28,18 @@ final class DurabilityRule {
                 .filter(Worker::isActive)
                 .limit(MIN_DURABLE_COUNT)
                 .count();
+    }
+
+    /** Returns whether the live workers are enough for a write to every shard of {@code table}. */
+    public static boolean isWritable(Catalog catalog, Table table) {
+        DurabilityRule rule = new DurabilityRule(table, Long.MAX_VALUE, catalog.workers());
+        Set<Integer> deadWorkers = catalog.workers().stream()
+                .filter(worker -> !worker.isAlive())
+                .map(Worker::index)
+                .collect(Collectors.toSet());
+        List<ShardPlacement> placements = catalog.getPlacement(table);
+        return IntStream.range(0, placements.size())
+                .allMatch(shard -> rule.findViolation(shard, placements.get(shard), deadWorkers) == null);
     }
 
     /** Returns the workers of {@code placement} that lack {@code file}, including those assigned since its write began. */

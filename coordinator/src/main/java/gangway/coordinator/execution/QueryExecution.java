@@ -10,7 +10,9 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.DurabilityRule;
 import gangway.control.catalog.StorageLimits;
+import gangway.control.catalog.Table;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.Timeouts;
@@ -59,6 +61,9 @@ final class QueryExecution implements Attempt.Listener {
     /** Spreads the attempts of a write over about 20 s while it waits for a second replica. */
     private static final long REPAIR_DELAY_STEP_MILLIS = 700;
 
+    /** A detached write then waits for its replicas in its plan, where the time of a cluster's start does not count. */
+    private static final int MAX_UNDURABLE_ATTEMPT_COUNT = 4;
+
     private static final long MEMORY_RETRY_DELAY_MILLIS = 200;
     private static final int MAX_ANALYSIS_COUNT = 4;
     private static final long SPACE_PRIORITY_TIMEOUT_MILLIS = 5_000;
@@ -105,6 +110,7 @@ final class QueryExecution implements Attempt.Listener {
     private long attemptStartNanos;
     private Duration runTime = Duration.ZERO;
     private long planDelayMillis;
+    private boolean requiresWritableTable;
 
     /** Runs from the first try to make a required plan until a demand is sent. */
     private final Stopwatch planStopwatch = Stopwatch.createUnstarted();
@@ -235,10 +241,29 @@ final class QueryExecution implements Attempt.Listener {
             return Demand.fromVector(ResourceVector.EMPTY);
         }
         Catalog committedCatalog = controlPlane.getCatalog();
-        DistributedPlan plan = plans.createPlan(specification.applyTransaction(committedCatalog));
+        Catalog catalog = specification.applyTransaction(committedCatalog);
+        DistributedPlan plan = plans.createPlan(catalog);
+        if (requiresWritableTable && !isWritable(catalog, plan.findWrite())) {
+            discardSchemaChange();
+            throw new SqlException(SqlState.IO_ERROR, "too few replicas of the written table are live");
+        }
         handle.setReadSet(new ReadSet(
                 specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
         return plans.getDemand(allowsMinimalVector);
+    }
+
+    private static boolean isWritable(Catalog catalog, PlanNode.@Nullable TableWrite write) {
+        Table table = write == null ? null : catalog.tables().get(write.table().id());
+        return table == null || DurabilityRule.isWritable(catalog, table);
+    }
+
+    /** Has the next plan analyze a detached schema change again, because its analysis selects the workers of a new table. */
+    private void discardSchemaChange() {
+        if (specification.request().isDetached()
+                && !specification.transaction().changes().isEmpty()) {
+            specification = specification.discardAnalysis();
+            plans = null;
+        }
     }
 
     void requestTicket(Demand demand) {
@@ -419,6 +444,9 @@ final class QueryExecution implements Attempt.Listener {
                 var _ = scheduleEvent(
                         MEMORY_RETRY_DELAY_MILLIS, () -> startAttempt(grant, committedCatalog, isPlanDiscarded));
                 return;
+            }
+            if (error.state() == SqlState.IO_ERROR) {
+                discardSchemaChange();
             }
             releaseGrant(
                     grant,
@@ -676,10 +704,14 @@ final class QueryExecution implements Attempt.Listener {
                     SPACE_PRIORITY_TIMEOUT_MILLIS * grant.attempt(),
                     () -> controlPlane.sendCommand(new Command.WaiveSpacePriority(grant.ticketId())));
         }
+        boolean awaitsReplicas = specification.request().isDetached() && !isWritable(statistics.catalog(), writeNode);
         if (failure instanceof FailureCause.WriteConflict
-                && controlPlane
-                        .getCatalog()
-                        .isAwaitingRepair(requireNonNull(writeNode).table().id())) {
+                && (awaitsReplicas
+                        || controlPlane
+                                .getCatalog()
+                                .isAwaitingRepair(
+                                        requireNonNull(writeNode).table().id()))) {
+            requiresWritableTable |= awaitsReplicas && grant.attempt() >= MAX_UNDURABLE_ATTEMPT_COUNT;
             planDelayMillis = Math.min(grant.attempt(), TicketRegistry.MAX_ATTEMPT_COUNT) * REPAIR_DELAY_STEP_MILLIS;
             return retries.createRetry(null, failure.error());
         }
