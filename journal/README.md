@@ -129,6 +129,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [AO5: after a full disk, a line of the audit log was joined to a fragment](AO5-partial-audit-line.md)
 - [AO6: after a clock step, a forced recovery deleted the files of lost writes](AO6-clock-step-skips-quarantine.md)
 - [AO7: a failed forced recovery left a manager that overwrote the majority's commits](AO7-failed-recovery-overwrites-commits.md)
+- [AO8: one value beyond the limits of input failed a whole restore](AO8-value-beyond-input-limits.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)

@@ -72,7 +72,7 @@ public final class CopyReader {
     }
 
     /** Consumes the next chunk, which may end anywhere. */
-    void readChunk(byte[] bytes, int offset, int length) {
+    public void readChunk(byte[] bytes, int offset, int length) {
         scanner.appendChunk(options.encoding.convertToUtf8(ByteBuffer.wrap(bytes, offset, length)));
         readRecords();
     }

@@ -10,7 +10,6 @@ import gangway.columnar.SqlException;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.coordinator.pgcatalog.Identifiers;
-import gangway.formats.CopyColumn;
 import gangway.plan.catalog.QualifiedName;
 import gangway.storage.SegmentStore;
 import gangway.storage.UnreadableSegmentException;
@@ -129,9 +128,7 @@ public final class RestoreCommand implements Callable<Integer> {
         CopyStream copy = new CopyStream(
                 connection,
                 Identifiers.quoteName(targetName),
-                table.definition().columns().stream()
-                        .map(column -> new CopyColumn(column.name(), column.type(), true))
-                        .toList(),
+                saved.listColumns(),
                 table.definition().getColumnTypes());
         for (Batch batch : saved.readBatches()) {
             copy.sendBatch(batch);

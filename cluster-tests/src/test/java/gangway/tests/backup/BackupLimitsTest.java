@@ -3,6 +3,7 @@ package gangway.tests.backup;
 import static gangway.tests.backup.SampleDatabase.runCommand;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.ObjectArrays;
@@ -62,6 +63,24 @@ class BackupLimitsTest {
             assertFailure(runCommand("restore", cluster, "admin", directory), "[public.too_wide]");
             assertThat(cluster.queryRows("SELECT length(c0), c0 = c1 FROM wide"))
                     .containsExactly("35000000|t");
+        }
+    }
+
+    @Test
+    void namesATableWithAValueBeyondTheLimitsOfInput() throws Exception {
+        try (TestCluster cluster = startCluster("256m", "--worker-memory", "1g")) {
+            cluster.executeSql(
+                    "CREATE TABLE intact AS SELECT array_agg(n) AS numbers FROM generate_series(1, 2000000) n",
+                    "CREATE TABLE long_array AS SELECT array_agg(n) FROM generate_series(1, 2100000) n");
+
+            assertFailure(runCommand("backup", cluster, "admin", directory), "public.long_array cannot be restored");
+            cluster.executeSql("DROP TABLE intact, long_array");
+            assertThatThrownBy(() -> cluster.executeSql("SELECT '294246-12-31 23:59:59.9'::timestamp::timestamp(0)"))
+                    .hasMessageContaining("out of range");
+
+            assertFailure(runCommand("restore", cluster, "admin", directory), "[public.long_array]");
+            assertThat(cluster.queryRows("SELECT cardinality(numbers) FROM intact"))
+                    .containsExactly("2000000");
         }
     }
 

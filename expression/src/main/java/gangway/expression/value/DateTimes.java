@@ -184,7 +184,8 @@ public final class DateTimes {
         // Ties round away from PostgreSQL's epoch, 2000-01-01.
         long origin = type.kind() == TypeKind.TIME ? 0 : createDate(2000, 1, 1) * MICROS_PER_DAY;
         long unit = Numerics.getPowerOfTen(6 - type.precision());
-        return origin + Long.signum(micros - origin) * ((Math.abs(micros - origin) + unit / 2) / unit * unit);
+        long rounded = origin + Long.signum(micros - origin) * ((Math.abs(micros - origin) + unit / 2) / unit * unit);
+        return checkTimestamp(rounded);
     }
 
     /** A day that the resulting month lacks becomes its last day. A result before the supported range is inexact, but out of range too. */
