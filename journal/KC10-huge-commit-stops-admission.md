@@ -7,7 +7,7 @@ The [measurement of the managers' lock](manager-lock.md#decision), and the work 
 ## Symptom
 
 A transaction that created 8,000 tables stalled all teams' statements for 1.5 to 2.6 s. Commits of 2.6 million files held the
-lock for up to 6.7 s, and caused elections.
+lock for up to 6.7 s, and caused elections until [BM1](BM1-large-commit-causes-elections.md) was fixed.
 
 ## Cause
 
@@ -29,7 +29,11 @@ about as much as encoding them or estimating their size. Building the catalog ou
 and was not built. The entry's transfer, its sync and each coordinator's own replay also precede every later grant.
 
 A complete fix must stage a commit in many entries, on managers and coordinators, and validate it again against the commits in
-between. Commits of millions of files were not profiled.
+between.
+
+For 1.9 million files, half of the first leader's 228 samples decoded the commit, and a fifth encoded it. No step was quadratic.
+Sharing the files' equal lists of workers, to relieve the collector, was built and left out: 2.6 million files took 6.1 to 7.9 s in three runs
+with it, and 6.7 to 10.1 s in four without, on a busy machine.
 
 ## Test
 

@@ -152,6 +152,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KC5: a manager that restarts while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
 - [KC7: Messages in transport queues counted against no team](KC7-uncounted-transport-queues.md)
 - [KC9: Calls without checkpoints could stall another team](KC9-long-calls-hold-all-carriers.md)
+- [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
 - [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)
 - [KC12: files and directories that a power failure could remove](KC12-missing-synchronizations.md)
 - [KC16: replaced files stay while a manager is down or a snapshot is open](KC16-replaced-files-fill-disks.md)

@@ -29,7 +29,7 @@ A directory that 0.4.0 had stopped in this way, with an entry of 136 MB, then st
 of the commit. It was started twice.
 
 Two commits at the limit that consisted of 2.6 million files each also succeeded on 1 GiB. Their steps held the lock for
-up to 6.7 s and caused elections, which remains open (KC10).
+up to 6.7 s (KC10), and caused elections ([BM1](BM1-large-commit-causes-elections.md)).
 
 ## Test
 

@@ -63,8 +63,8 @@ final class UnloggedGrantsTest {
                     "coordinator", 1, coordinator.getLocalAddress().toString());
             waitUntilAsserted(() -> {
                 // Its registration is the first entry of this release.
-                addresses.forEach(
-                        address -> coordinator.send(address, new ManagerMessage.Renewal(identity, 0, 0, 0, false, 0)));
+                addresses.forEach(address ->
+                        coordinator.send(address, new ManagerMessage.Renewal(identity, 0, 0, 0, false, 0, 0)));
                 StoredState state = new RaftFiles(directory.resolve("2"), List.of())
                         .readContents()
                         .state();

@@ -6,6 +6,7 @@ import gangway.control.catalog.RepairWarmUp;
 import gangway.control.protocol.ClusterStop;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
 import gangway.control.state.AdmissionPass;
 import gangway.manager.raft.DiskWrite;
 import gangway.manager.raft.PeerMessage;
@@ -96,6 +97,11 @@ public final class ManagerNode implements AutoCloseable {
 
     private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
         connectivity.onMessage(sender, message, getTimeMillis());
+        if (message instanceof ManagerMessage.Renewal renewal && renewal.largeCommitBytes() > 0) {
+            // A manager is silent while it decodes, logs or applies that commit, and so would any new leader be.
+            long durationMillis = Timeouts.estimateTransferMillis(renewal.largeCommitBytes());
+            applyToReplica(replica -> replica.raft().extendHeartbeatTimeout(durationMillis, getTimeMillis()));
+        }
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
         scheduleStep();
     }

@@ -48,6 +48,7 @@ final class ManagerChannel {
     private long receivedEventNumber;
     private boolean hasEventGap;
     private long largeCommitId;
+    private long largeCommitBytes;
     private long nextRenewalAtMillis = Long.MIN_VALUE;
     private long resendAtMillis = Long.MAX_VALUE;
 
@@ -97,10 +98,12 @@ final class ManagerChannel {
                 .reduce(CommandBatch.MAX_COMMIT_BYTES, Math::min);
     }
 
-    /** Makes the renewals ask for permission to send the commit {@code requestId}, or for none if that is 0. */
-    void setLargeCommitId(long requestId) {
+    /** Makes the renewals ask for permission to send {@code commit}, or for none if it is null. */
+    void setLargeCommit(Command.@Nullable CommitTransaction commit) {
+        long requestId = commit == null ? 0 : commit.requestId();
         if (requestId != largeCommitId) {
             largeCommitId = requestId;
+            largeCommitBytes = commit == null ? 0 : CommandBatch.estimateBytes(commit);
             nextRenewalAtMillis = Long.MIN_VALUE;
         }
     }
@@ -198,7 +201,7 @@ final class ManagerChannel {
         // A renewal before the registration only requests it, so the next tick sends another.
         nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
         var renewal = new ManagerMessage.Renewal(
-                identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap, largeCommitId);
+                identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap, largeCommitId, largeCommitBytes);
         for (String address : managerAddresses) {
             effects.accept(new CoordinatorEffect.SendToManager(address, renewal));
         }

@@ -113,7 +113,7 @@ final class RequestTracker {
     }
 
     private void announceLargeCommit() {
-        channel.setLargeCommitId(Iterables.getFirst(largeCommits.keySet(), 0L));
+        channel.setLargeCommit(Iterables.getFirst(largeCommits.values(), null));
     }
 
     void startRead(long requestId, ReadRequest request) {

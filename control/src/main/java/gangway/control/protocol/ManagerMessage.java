@@ -24,6 +24,7 @@ public sealed interface ManagerMessage
      *
      * @param hasEventGap whether events arrived out of order, so that the leader should send them again
      * @param largeCommitId the request id of the coordinator's first unfinished large commit, or 0
+     * @param largeCommitBytes the estimated size of that commit, or 0
      */
     record Renewal(
             CoordinatorIdentity identity,
@@ -31,7 +32,8 @@ public sealed interface ManagerMessage
             int coordinatorId,
             long receivedEventNumber,
             boolean hasEventGap,
-            long largeCommitId)
+            long largeCommitId,
+            long largeCommitBytes)
             implements ManagerMessage {}
 
     /** A read, which a manager answers only if its state has reached {@code minStateIndex}. */

@@ -172,6 +172,10 @@ final class MicroRaftDriver {
         runTasks();
     }
 
+    void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
+        scheduler.extendHeartbeatTimeout(durationMillis, nowMillis);
+    }
+
     /** Skips the heartbeat timeout if {@code member} is the leader, because its process has probably ended. */
     void suspectMember(int member) {
         if (member == getLeader()) {

@@ -41,6 +41,11 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
 
     private int backoffExponent;
 
+    /** Lengthens the heartbeat timeout until the real time {@link #extensionEndMillis}. */
+    private long extensionMillis;
+
+    private long extensionEndMillis = Long.MIN_VALUE;
+
     MicroRaftScheduler(Random random, long nowMillis) {
         this.random = random;
         lastRealMillis = nowMillis;
@@ -60,10 +65,23 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
 
     /** Advances the clock, and makes the timers that are due runnable. */
     void advanceTime(long nowMillis) {
-        timeMillis += Math.min(nowMillis - lastRealMillis, MAX_STEP_MILLIS);
+        if (nowMillis >= extensionEndMillis) {
+            extensionMillis = 0;
+        }
+        long stepMillis = Math.min(nowMillis - lastRealMillis, MAX_STEP_MILLIS);
+        timeMillis += stepMillis;
+        // MicroRaft measures silence on the clock, which an extension slows, but sends heartbeats from a timer.
+        skippedMillis -= stepMillis * extensionMillis / (extensionMillis + HEARTBEAT_TIMEOUT_MILLIS);
         lastRealMillis = nowMillis;
         while (!timers.isEmpty() && timers.element().dueMillis() <= timeMillis) {
             tasks.add(timers.remove().task());
+        }
+    }
+
+    void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
+        if (nowMillis + durationMillis >= extensionEndMillis) {
+            extensionMillis = durationMillis;
+            extensionEndMillis = nowMillis + durationMillis;
         }
     }
 

@@ -196,6 +196,13 @@ public final class RaftReplica {
         }
     }
 
+    /** For the next {@code durationMillis}, tolerates that much more silence of other members, unless a connection is lost. */
+    public void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
+        if (driver != null) {
+            driver.extendHeartbeatTimeout(durationMillis, nowMillis);
+        }
+    }
+
     public void onConnectionLost(int member) {
         if (driver != null) {
             driver.suspectMember(member);

@@ -135,6 +135,58 @@ final class RaftReplicaTest {
         assertThat(group.runFor(10_000)).isZero();
     }
 
+    @ParameterizedTest(name = "isLeaderSilent={0}")
+    @ValueSource(booleans = {true, false})
+    void keepsTheLeaderWithinAnExtendedHeartbeatTimeout(boolean isLeaderSilent) {
+        startGroup(3);
+        int electionCount = group.getElectionCount();
+        List<Member> silentMembers = isLeaderSilent ? List.of(leader) : followers;
+
+        runWithExtendedTimeout(500);
+        silentMembers.forEach(member -> member.isPaused = true);
+        runWithExtendedTimeout(2_500);
+        silentMembers.forEach(member -> member.isPaused = false);
+
+        assertThat(group.runFor(10_000)).isPositive();
+        assertThat(group.getElectionCount()).isEqualTo(electionCount);
+    }
+
+    @ParameterizedTest(name = "isConnectionLost={0}")
+    @ValueSource(booleans = {true, false})
+    void replacesALostLeaderDespiteRepeatedExtensions(boolean isConnectionLost) {
+        startGroup(3);
+        runWithExtendedTimeout(500);
+        leader.crash();
+        group.runFor(50);
+        if (isConnectionLost) {
+            followers.forEach(follower -> group.reportConnectionLoss(follower, leader));
+        }
+
+        runWithExtendedTimeout(isConnectionLost ? 1_000 : 7_000);
+
+        assertThat(group.listMembers(Status.LEADING)).hasSize(1);
+    }
+
+    @Test
+    void restoresTheHeartbeatTimeoutAfterAnExtension() {
+        startGroup(3);
+        runWithExtendedTimeout(500);
+        group.runFor(5_000);
+
+        leader.crash();
+        group.runFor(2_000);
+
+        assertThat(group.listMembers(Status.LEADING)).hasSize(1);
+    }
+
+    /** Extends the timeout by 5 s twice a second, as the renewals that announce a large commit do. */
+    private void runWithExtendedTimeout(long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 500) {
+            group.extendHeartbeatTimeouts(5_000);
+            group.runFor(500);
+        }
+    }
+
     @Test
     void replacesALeaderWhoseDiskHangs() {
         startGroup(3);

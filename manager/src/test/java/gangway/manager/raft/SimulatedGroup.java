@@ -259,6 +259,12 @@ final class SimulatedGroup {
         observer.replica.onConnectionLost(peer.index);
     }
 
+    void extendHeartbeatTimeouts(long durationMillis) {
+        members.stream()
+                .filter(member -> member.replica != null)
+                .forEach(member -> member.replica.extendHeartbeatTimeout(durationMillis, nowMillis));
+    }
+
     void cutLink(Member sender, Member receiver) {
         isLinkCut[sender.index][receiver.index] = true;
     }

@@ -1,0 +1,35 @@
+# BM1: a large commit deposed one leader after another
+
+## Found by
+
+A profile of a commit of very many files, for [KC10](KC10-huge-commit-stops-admission.md).
+
+## Symptom
+
+A transaction filled 463 tables of 4,096 shards, which made 1.9 million files. Its commit caused seven elections in 10 s.
+One of 5.2 million files caused six, and took 24 s.
+
+## Cause
+
+A manager sends nothing while it decodes, encodes or applies a commit, and each of these steps can exceed the heartbeat timeout of
+800 ms. The coordinator then sends the commit to the next leader, which falls silent in the same way. A leader also steps down while
+its followers apply the commit.
+
+## Fix
+
+The renewals that ask for permission to send a commit above 8 MiB already reach every manager, and now state its size. Each manager
+lengthens its heartbeat timeout by 1 s for each 8 MiB, until that time has passed since the last such renewal. Only timing changes, so Raft's
+guarantees are untouched. A closed connection still starts an election at once.
+
+## Test
+
+`LargeCommitElectionTest` commits two million files on three real managers, and failed without the fix. Three cases of `RaftReplicaTest` cover
+a silent leader, silent followers, the loss of the leader during an extension, and the extension's end.
+
+With the fix, 5.2 million files on managers of 2 GiB caused no election and no expiry, and took 15 s. A commit at the limit of 192 MiB, ten million
+files, was not run. Leases are not extended, so a coordinator that needs 6 s to receive and apply a commit would lose its lease.
+
+## Cost
+
+If the leader pauses or loses power during such a commit, it is replaced up to 24 s later, and an expiry waits as long. P4's 10 s assume an
+election of at most 2 s. Renewals have a new field.
