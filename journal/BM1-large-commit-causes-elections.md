@@ -26,7 +26,8 @@ guarantees are untouched. A closed connection still starts an election at once.
 `LargeCommitElectionTest` commits two million files on three real managers, and failed without the fix. Three cases of `RaftReplicaTest` cover
 a silent leader, silent followers, the loss of the leader during an extension, and the extension's end.
 
-With the fix, 5.2 million files on managers of 2 GiB caused no election and no expiry, and took 15 s. A commit at the limit of 192 MiB, ten million
+With the fix, the 463 tables caused no election. Another team's open transactions committed, and its queries waited for up to 6 s (KC10).
+5.2 million files on managers of 2 GiB caused no election and no expiry, and took 15 s. A commit at the limit of 192 MiB, ten million
 files, was not run. Leases are not extended, so a coordinator that needs 6 s to receive and apply a commit would lose its lease.
 
 ## Cost

@@ -37,7 +37,7 @@ The three tests of `FileBacklogTest` failed without the fix. They build the back
 ## Cost
 
 - Writes are refused at about a third of the files that used to fill the heap. One worker at its limit holds up the writes to all of its shards.
-- While a manager is down, replaced files stay for up to 10 minutes, so a high rate of small writes can reach the limit.
+- While a manager is down, the files that are kept for it count toward the limit.
 - The share is by table, so one team with many tables can leave little for the large tables of another.
 - Repair and drains are not limited.
 - A scan of more than one small chunk per 4 KiB of heap reads their metadata again.
