@@ -284,8 +284,41 @@ class ViewSecurityTest extends ClientTestBase {
 
     @Test
     @ExpectedToFail(
-            value = "KQ22: the literal of an unreadable table stays a name",
+            value = "KQ22: a rename alters no view of a team that cannot read the table",
             withExceptions = SQLException.class)
+    void plainRegclassLiteralFollowsARenameOfAnUnreadableTable() throws SQLException {
+        createViewWithPlainLiteral("hidden");
+        client.execute("ALTER TABLE hidden.rates RENAME TO moved");
+
+        client.assertRows("TABLE sales.hidden", "hidden.moved");
+    }
+
+    @Test
+    void plainRegclassLiteralFollowsARename() throws SQLException {
+        createViewWithPlainLiteral("east");
+        createViewWithPlainLiteral("west");
+        client.execute(
+                "GRANT SELECT ON east.rates, west.rates TO sales",
+                "ALTER TABLE east.rates RENAME TO moved",
+                "CREATE TABLE east.rates (id int)",
+                "ALTER SCHEMA west RENAME TO north");
+
+        client.assertRows("SELECT * FROM sales.east, sales.west", "east.moved|north.rates");
+        client.execute("DROP TABLE east.moved CASCADE");
+        client.assertRows("TABLE sales.east", "east.rates");
+    }
+
+    /** Like a view of an earlier release, one whose table was recreated has no dependency for its literal. */
+    private void createViewWithPlainLiteral(String schema) throws SQLException {
+        String creation = "CREATE TABLE %s.rates (id int)".formatted(schema);
+        client.execute("CREATE SCHEMA " + schema, "GRANT USAGE ON SCHEMA %s TO sales".formatted(schema), creation);
+        try (SqlClient sales = connect(0, "sales")) {
+            sales.execute("CREATE VIEW sales.%1$s AS SELECT '%1$s.rates'::regclass::text AS name".formatted(schema));
+        }
+        client.execute("DROP TABLE %s.rates".formatted(schema), creation);
+    }
+
+    @Test
     void regclassLiteralFollowsARenameOfAnUnreadableTable() throws SQLException {
         client.execute("CREATE TABLE finance.private_rates (id int)");
         try (SqlClient sales = connect(0, "sales")) {

@@ -116,6 +116,19 @@ class ViewTextTest extends ClientTestBase {
     }
 
     @Test
+    void laterTableInTheSearchPathCapturesNoName() throws SQLException {
+        client.execute(
+                "SET search_path = archive, sales",
+                "CREATE VIEW report AS SELECT 'orders'::regclass = 'sales.orders'::regclass AS is_same, count(*) FROM orders",
+                "CREATE VIEW early AS SELECT 'archive.orders'::regclass::text AS name, count(id) FROM orders",
+                "CREATE TABLE archive.orders (id int)");
+
+        client.assertRows("TABLE report", "t|2");
+        client.execute("ALTER TABLE archive.orders RENAME TO moved", "CREATE TABLE archive.orders (id int)");
+        client.assertRows("SELECT report.*, early.count FROM report, early", "t|2|2");
+    }
+
+    @Test
     void exportsTheWrittenTextIfItHasTheColumnNames() throws SQLException {
         client.execute("CREATE VIEW report (id) AS SELECT * FROM customers");
 

@@ -90,6 +90,10 @@ final class CatalogDraft {
         return viewIndex.findDependentViews(name, views.asMap());
     }
 
+    List<View> findReferringViews(QualifiedName name) {
+        return viewIndex.findReferringViews(name, views.asMap());
+    }
+
     void removeTable(long tableId) {
         Table table = requireTable(tableId);
         tables.remove(tableId);

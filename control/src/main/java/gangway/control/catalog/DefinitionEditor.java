@@ -149,7 +149,7 @@ final class DefinitionEditor {
     private void renameRelation(QualifiedName oldName, QualifiedName newName, long relationId) {
         if (!oldName.equals(newName)) {
             addName(newName, relationId);
-            for (View view : draft.findDependentViews(oldName)) {
+            for (View view : draft.findReferringViews(oldName)) {
                 draft.putView(new View(view.definition().applyRename(oldName, newName), view.attributes()));
             }
             removeName(oldName);
@@ -172,6 +172,10 @@ final class DefinitionEditor {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop %s because view %s depends on it"
                             .formatted(name, dependents.getFirst().definition().name()));
+        }
+        // Weak dependencies exist from rule version 3.
+        for (View view : draft.findReferringViews(name)) {
+            draft.putView(new View(view.definition().removeWeakDependency(name), view.attributes()));
         }
         draft.relationIds.remove(name);
     }

@@ -28,7 +28,15 @@ public record ViewIndex(Map<QualifiedName, Set<Long>> viewIdsByDependency) {
         return mapDependencies(view.definition(), TreePSet::minus);
     }
 
+    /** Returns the views that prevent a drop of {@code name}. */
     List<View> findDependentViews(QualifiedName name, Map<Long, View> views) {
+        return findReferringViews(name, views).stream()
+                .filter(view -> !view.definition().isWeakDependency(name))
+                .toList();
+    }
+
+    /** Like {@link #findDependentViews}, but includes weak dependencies. */
+    List<View> findReferringViews(QualifiedName name, Map<Long, View> views) {
         return viewIdsByDependency.getOrDefault(name, Set.of()).stream()
                 .map(viewId -> requireNonNull(views.get(viewId)))
                 .toList();

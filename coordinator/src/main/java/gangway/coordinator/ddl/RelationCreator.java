@@ -32,7 +32,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -154,9 +153,15 @@ public final class RelationCreator {
         relations.forEach(
                 relation -> columnNamesByDependency.put(relation.name(), ViewDefinition.getColumnNames(relation)));
         StoredTexts.listRegclassRelations(query.sql(), currentView, query.searchPath()).stream()
-                .filter(relation -> canDependOn(name, relation, currentView))
-                .forEach(relation ->
-                        columnNamesByDependency.putIfAbsent(relation.name(), ViewDefinition.UNREAD_COLUMN_NAMES));
+                .filter(relation -> RegclassDependencies.canDependOn(name, relation, currentView)
+                        && currentView
+                                .getAccess()
+                                .hasSchemaPrivilege(relation.name().schema(), Privilege.USAGE))
+                .forEach(relation -> columnNamesByDependency.putIfAbsent(
+                        relation.name(),
+                        currentView.getAccess().hasPrivilege(relation, Privilege.SELECT)
+                                ? ViewDefinition.UNREAD_COLUMN_NAMES
+                                : ViewDefinition.WEAK_COLUMN_NAMES));
         List<QualifiedName> dependencies = List.copyOf(columnNamesByDependency.keySet());
         List<Map<Integer, String>> columnNames = List.copyOf(columnNamesByDependency.values());
         LongFunction<ViewDefinition> definitions =
@@ -171,17 +176,6 @@ public final class RelationCreator {
         return "CREATE VIEW";
     }
 
-    /** A literal that names {@code relation} must not form a cycle, outlive a session, or restrict DDL without a privilege. */
-    private boolean canDependOn(QualifiedName viewName, Relation relation, CatalogView currentView) {
-        String schema = relation.name().schema();
-        return (relation instanceof TableDefinition
-                        || (relation instanceof ViewDefinition inner
-                                && !inner.name().equals(viewName)
-                                && !dependsOn(inner, viewName, new HashSet<>())))
-                && (schema.equals(viewName.schema()) || !CatalogView.isTemporarySchema(schema))
-                && currentView.getAccess().hasPrivilege(relation, Privilege.SELECT);
-    }
-
     private void replaceView(ViewDefinition oldView, ViewDefinition newView) {
         view.getAccess().requireOwner(oldView);
         if (newView.columns().size() < oldView.columns().size()) {
@@ -194,7 +188,7 @@ public final class RelationCreator {
                         "cannot change name or data type of view column \"%s\"".formatted(oldColumn.name()));
             }
         });
-        if (dependsOn(newView, oldView.name(), new HashSet<>())) {
+        if (RegclassDependencies.dependsOn(view, newView, oldView.name(), new HashSet<>())) {
             throw new SqlException(
                     SqlState.INVALID_RECURSION,
                     "view \"%s\" would depend on itself"
@@ -209,14 +203,6 @@ public final class RelationCreator {
                 || StoredTexts.deriveQueryTypes(oldView, view::findRelation)
                         .get(oldColumn.id())
                         .equals(newType);
-    }
-
-    private boolean dependsOn(ViewDefinition dependent, QualifiedName target, Set<QualifiedName> visitedNames) {
-        return dependent.dependencies().stream()
-                .filter(visitedNames::add)
-                .anyMatch(name -> name.equals(target)
-                        || (view.findRelation(name) instanceof ViewDefinition inner
-                                && dependsOn(inner, target, visitedNames)));
     }
 
     private TableDefinition addTable(

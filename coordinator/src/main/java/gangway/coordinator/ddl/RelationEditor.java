@@ -27,6 +27,7 @@ import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Applies the actions of {@code ALTER TABLE} and {@code ALTER VIEW}. Only a type change that alters values rewrites rows. */
@@ -131,6 +132,7 @@ final class RelationEditor {
 
     private void renameRelation(CatalogView view, Relation relation, QualifiedName newName) {
         view.getAccess().requireSchemaPrivilege(newName.schema(), Privilege.CREATE);
+        RegclassDependencies.bindLiterals(session, Set.of(relation.name()));
         if (relation instanceof ViewDefinition old) {
             transaction.addChange(new CatalogChange.AlterView(old.applyRename(old.name(), newName)));
         } else {

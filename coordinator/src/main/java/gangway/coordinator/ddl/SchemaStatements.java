@@ -165,6 +165,8 @@ public final class SchemaStatements {
             case AlterAction.Rename(String newName)
             when !CatalogView.isTemporarySchema(name) -> {
                 checkNewSchemaName(view, newName);
+                RegclassDependencies.bindLiterals(
+                        session, view.getCatalog().getRelationIdsInSchema(name).keySet());
                 transaction.addChange(new CatalogChange.RenameSchema(name, newName));
             }
             case AlterAction.SetOwner(String owner) -> {

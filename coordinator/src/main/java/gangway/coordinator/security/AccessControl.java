@@ -139,13 +139,22 @@ public record AccessControl(
         }
     }
 
+    /** Returns the privileges with which {@code view} reads its relations. */
+    public AccessControl createOwnerAccess(ViewDefinition view) {
+        String owner = getAttributes(view).owner();
+        return new AccessControl(
+                new Identity(owner, 0, owner, owner.equals(User.ADMINISTRATOR_NAME)),
+                catalog,
+                snapshotAttributes,
+                isLocalCluster);
+    }
+
     private void requireOwnerCanRead(ViewDefinition view, Set<Long> checkedViewIds) {
         String owner = getAttributes(view).owner();
         if (!checkedViewIds.add(view.id()) || owner.equals(User.ADMINISTRATOR_NAME)) {
             return;
         }
-        AccessControl ownerAccess =
-                new AccessControl(new Identity(owner, 0, owner, false), catalog, snapshotAttributes, isLocalCluster);
+        AccessControl ownerAccess = createOwnerAccess(view);
         for (var name : view.listReadDependencies()) {
             Relation dependency = catalog.findRelation(name);
             if (dependency != null) {

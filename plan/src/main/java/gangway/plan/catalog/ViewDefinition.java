@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public record ViewDefinition(
     /** The entry of {@code originalColumnNames} for a dependency that is only named. No column has an empty name. */
     public static final ImmutableMap<Integer, String> UNREAD_COLUMN_NAMES = ImmutableMap.of(0, "");
 
+    /** Like {@link #UNREAD_COLUMN_NAMES}, for a weak dependency, which follows renames but does not prevent a drop. */
+    public static final ImmutableMap<Integer, String> WEAK_COLUMN_NAMES = ImmutableMap.of(1, "");
+
     public ViewDefinition(
             long id,
             QualifiedName name,
@@ -54,8 +58,47 @@ public record ViewDefinition(
     public List<QualifiedName> listReadDependencies() {
         return IntStream.range(0, dependencies.size())
                 .filter(index -> originalColumnNames.isEmpty()
-                        || !originalColumnNames.get(index).equals(UNREAD_COLUMN_NAMES))
+                        || !originalColumnNames.get(index).containsValue(""))
                 .mapToObj(dependencies::get)
+                .toList();
+    }
+
+    public boolean isWeakDependency(QualifiedName dependency) {
+        return !originalColumnNames.isEmpty()
+                && originalColumnNames.get(dependencies.indexOf(dependency)).equals(WEAK_COLUMN_NAMES);
+    }
+
+    public ViewDefinition addWeakDependency(QualifiedName dependency) {
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                appendElement(dependencies, dependency),
+                appendElement(originalNames, dependency),
+                appendElement(originalColumnNames, WEAK_COLUMN_NAMES));
+    }
+
+    public ViewDefinition removeWeakDependency(QualifiedName dependency) {
+        int index = dependencies.indexOf(dependency);
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                removeElement(dependencies, index),
+                removeElement(originalNames, index),
+                removeElement(originalColumnNames, index));
+    }
+
+    private static <T> List<T> appendElement(List<T> list, T element) {
+        return Stream.concat(list.stream(), Stream.of(element)).toList();
+    }
+
+    private static <T> List<T> removeElement(List<T> list, int index) {
+        return Stream.concat(list.stream().limit(index), list.stream().skip(index + 1L))
                 .toList();
     }
 

@@ -63,6 +63,20 @@ public final class StoredTexts {
         return List.copyOf(texts.context.references.getRegclassRelations(null).values());
     }
 
+    /** Returns the relations that the {@code regclass} literals of {@code view} name, or none if it is invalid. */
+    public static List<Relation> listRegclassRelations(
+            ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
+        StoredTexts texts = new StoredTexts(relations);
+        try {
+            ViewDefinition repaired = RepeatedLiterals.repairView(view, relations);
+            texts.analyzeView(repaired);
+            return List.copyOf(
+                    texts.context.references.getRegclassRelations(repaired).values());
+        } catch (SqlException _) {
+            return List.of();
+        }
+    }
+
     /** Validates the default of {@code column}, and returns the column with its literals bound as by {@link #bindQuery}. */
     public static ColumnDefinition bindDefault(ColumnDefinition column, SessionValues session) {
         if (column.defaultSql() == null) {

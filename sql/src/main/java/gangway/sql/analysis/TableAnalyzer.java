@@ -30,7 +30,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -132,11 +131,9 @@ final class TableAnalyzer {
                 || literal.text().matches("-?\\d+")) {
             return cast;
         }
-        Relation relation = findRelation(
-                SqlParser.parseQualifiedName(literal.text()),
-                writtenName -> view == null
-                        ? writtenName
-                        : Objects.requireNonNullElse(view.findDependency(writtenName), writtenName));
+        var name = SqlParser.parseQualifiedName(literal.text());
+        Relation dependency = view == null ? null : findRelation(name, view::findDependency);
+        Relation relation = dependency != null ? dependency : findRelation(name, writtenName -> writtenName);
         if (relation == null) {
             return cast;
         }

@@ -1,0 +1,79 @@
+package gangway.coordinator.ddl;
+
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.View;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.analysis.StoredTexts;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Decides which {@code regclass} literals of a view become dependencies, through which they follow renames. */
+final class RegclassDependencies {
+    private static final Pattern TYPE_NAME = Pattern.compile("regclass", Pattern.CASE_INSENSITIVE);
+
+    private RegclassDependencies() {}
+
+    /** Before {@code names} are renamed, adds a weak dependency for each literal that has none, as before release 0.5.0. */
+    static void bindLiterals(SessionState session, Set<QualifiedName> names) {
+        for (View stored : session.getTransaction().getCatalog().views().values()) {
+            ViewDefinition view = stored.definition();
+            if (TYPE_NAME.matcher(view.querySql()).find()
+                    && view.originalColumnNames().size() == view.dependencies().size()
+                    && !CatalogView.isTemporarySchema(view.name().schema())) {
+                ViewDefinition bound = addDependencies(view, names, session.getCatalogView());
+                if (!bound.equals(view)) {
+                    session.getTransaction().addChange(new CatalogChange.AlterView(bound));
+                }
+            }
+        }
+    }
+
+    /** Altering {@code view} can fail the rename, by a conflict or by its size, so its owner needs a privilege. */
+    private static ViewDefinition addDependencies(ViewDefinition view, Set<QualifiedName> names, CatalogView catalog) {
+        AccessControl ownerAccess = catalog.getAccess().createOwnerAccess(view);
+        ViewDefinition bound = view;
+        for (Relation relation : StoredTexts.listRegclassRelations(view, catalog::findRelation)) {
+            if (names.contains(relation.name())
+                    && !bound.dependencies().contains(relation.name())
+                    && !mayCaptureName(view, relation.name())
+                    && canDependOn(view.name(), relation, catalog)
+                    && ownerAccess.hasPrivilege(relation, Privilege.SELECT)) {
+                bound = bound.addWeakDependency(relation.name());
+            }
+        }
+        return bound;
+    }
+
+    /** Returns whether an unqualified name of {@code view} could resolve to {@code dependency} instead of an existing one. */
+    private static boolean mayCaptureName(ViewDefinition view, QualifiedName dependency) {
+        return view.searchPath().contains(dependency.schema())
+                && view.originalNames().stream().anyMatch(name -> name.name().equals(dependency.name()));
+    }
+
+    /** A literal that names {@code relation} must not form a cycle or outlive a session. */
+    static boolean canDependOn(QualifiedName viewName, Relation relation, CatalogView catalog) {
+        String schema = relation.name().schema();
+        return (relation instanceof TableDefinition
+                        || (relation instanceof ViewDefinition inner
+                                && !inner.name().equals(viewName)
+                                && !dependsOn(catalog, inner, viewName, new HashSet<>())))
+                && (schema.equals(viewName.schema()) || !CatalogView.isTemporarySchema(schema));
+    }
+
+    static boolean dependsOn(
+            CatalogView catalog, ViewDefinition dependent, QualifiedName target, Set<QualifiedName> visitedNames) {
+        return dependent.dependencies().stream()
+                .filter(visitedNames::add)
+                .anyMatch(name -> name.equals(target)
+                        || (catalog.findRelation(name) instanceof ViewDefinition inner
+                                && dependsOn(catalog, inner, target, visitedNames)));
+    }
+}

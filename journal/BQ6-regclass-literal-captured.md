@@ -1,0 +1,25 @@
+# BQ6: a later table captured a view's regclass literal
+
+## Found by
+
+A review of the fix of [KQ22](KQ22-regclass-literal-of-view.md).
+
+## Symptom
+
+A view was created with `search_path = archive, sales` and `'orders'::regclass` for `sales.orders`. Once `archive.orders` existed, it named that table.
+
+## Cause
+
+For each schema in turn, the lookup tried the dependencies and then the catalog.
+
+## Fix
+
+It tries the dependencies in all schemas first. A rename adds no dependency that could capture another of the view's names.
+
+## Test
+
+`ViewTextTest.laterTableInTheSearchPathCapturesNoName` failed without the fix.
+
+## Cost
+
+None.
