@@ -26,8 +26,9 @@ Three kinds of difference remain. Each decides only whether an expression reads 
 | Its answer depends on the plan. | `EXISTS (… WHERE x = length(s))` reads the key `length(s)`, but not with `OFFSET 0`. | Gangway always gives the second answer. |
 | Only one system takes two spellings for equal, and the columns are keys too. | A negation inside or beside a subquery; a cast of a constant, or to its own type; a window that sorts by an uncorrelated key; `f::numeric(8,1)`, which in PostgreSQL contains `f::numeric`. | Open: the analyzed form lacks these distinctions. Without the columns as keys, a cast can give 42803. |
 
-The first fix read the key `v::text` for only one operand of `nullif(v, v)`, and missed a key beside `NOT` of a grouped column.
-Further generated queries showed both, and both are fixed.
+The first fix read the key `v::text` for only one operand of `nullif(v, v)`, missed a key beside `NOT` of a grouped column, and merged
+`NOT` into a condition on a key with a subquery. Further generated queries showed these, and they are fixed. Two cases of the kinds above had agreed with
+PostgreSQL before: `a IS NOT DISTINCT FROM b` under its negation as a key, and `NOT (k IN (c, (SELECT 2)))` in a `CASE` whose key says `NOT IN`.
 
 ## Test
 

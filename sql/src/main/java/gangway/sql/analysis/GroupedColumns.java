@@ -105,7 +105,7 @@ final class GroupedColumns {
             key = lenientKeys.findKey(expression);
         } else if (!(parent instanceof Expression.Not)
                 && !WrittenConditions.isMarker(expression)
-                && !context.containsSubquery(rewritten)
+                && !context.containsSubquery(expression)
                 && !hasNegatedKey(rewritten)) {
             // PostgreSQL reads the key k <= 3 for NOT (k > 3) if k is grouped.
             key = conditionKeys.findKey(expression);
