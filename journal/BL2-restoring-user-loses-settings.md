@@ -16,6 +16,8 @@ After a restore by `admin`, that user's connections lacked the `search_path` or 
 
 The backup's settings are added to the user's, and replace those of the same name.
 
+`restore` also failed with 25P03 under that user's `idle_in_transaction_session_timeout`. It now turns that off, as `backup` does.
+
 ## Test
 
 `BackupLimitsTest.restoresTheSettingsOfTheRestoringUser` failed without the fix.

@@ -123,25 +123,34 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
 - [AH1: queued HTTP writes failed while the workers of a cluster started](AH1-queued-writes-fail-while-workers-start.md)
+- [AH4: a stalled HTTPS download kept a coordinator from stopping](AH4-stalled-download-blocks-stop.md)
+- [AH5: one team's stalled HTTPS download blocked the port for all teams](AH5-stalled-download-blocks-port.md)
+- [AH6: during a DNS outage, new HTTPS connections stalled SQL sessions](AH6-reverse-lookup-holds-carriers.md)
 - [AO1: after a backward clock step, a stopping coordinator kept its sessions](AO1-clock-step-stops-session-drain.md)
 - [AO2: waits and run times included clock steps (open for clocks that disagree)](AO2-durations-include-clock-steps.md)
+- [AO3: a node stopped logging after a failed rotation](AO3-log-stops-after-failed-rotation.md)
 - [AO4: a restore left no Catalog statement event](AO4-restore-is-not-logged.md)
 - [AO5: after a full disk, a line of the audit log was joined to a fragment](AO5-partial-audit-line.md)
 - [AO6: after a clock step, a forced recovery deleted the files of lost writes](AO6-clock-step-skips-quarantine.md)
 - [AO7: a failed forced recovery left a manager that overwrote the majority's commits](AO7-failed-recovery-overwrites-commits.md)
 - [AO8: one value beyond the limits of input failed a whole restore](AO8-value-beyond-input-limits.md)
+- [AO9: a recovery from an old copy that had run without workers deleted the files of lost writes](AO9-unreported-loss-skips-quarantine.md)
+- [BD1: DROP NODE of a move's dead destination also removed its source](BD1-drop-of-a-destination-ends-the-move.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
+- [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
+- [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
 - [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)
 - [BQ2: more constructs read a key that equals a part of their expansion (partly open)](BQ2-implied-grouping-keys.md)
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
 - [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
+- [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
+- [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
 - [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
-- [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
-- [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
+- [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [BQ6: a later table captured a view's regclass literal](BQ6-regclass-literal-captured.md)
@@ -429,10 +438,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZE5: a first row with only a code was refused as a row of units](ZE5-label-taken-for-units.md)
 - [ZF1: after the loss of one of two hosts, a recreated table refused writes](ZF1-recreated-table-on-two-hosts.md)
 - [ZF2: DROP NODE needed no drain beside a dead worker, or beside another DROP NODE](ZF2-last-worker-beside-a-dead-one.md)
-- [BD1: DROP NODE of a move's dead destination also removed its source](BD1-drop-of-a-destination-ends-the-move.md)
-- [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
-- [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
-- [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)

@@ -108,6 +108,20 @@ final class LostHistoryTest {
     }
 
     @Test
+    void quarantinesTheLostWritesIfTheOldStateRanWithoutWorkers() {
+        long writeId = openWrite();
+        restartManager(oldState);
+        for (int index = 0; getHistory().getPosition().stateIndex() <= writeId; index++) {
+            coordinator.createTeam("later" + index, TeamOptions.NONE);
+        }
+        assertThat(getHistory().getLoss()).isNull();
+
+        restartManager(fixture.manager.getState().createRecoverySnapshot(RECOVERY_TIME_MILLIS));
+
+        assertThat(fixture.manager.getState().listLostWrites()).anyMatch(lost -> lost.containsWrite(writeId));
+    }
+
+    @Test
     void secondRecoveryFromTheSameLogReusesNoWriteId() {
         restartManager(new ClusterStateMachine(oldState).createRecoverySnapshot(RECOVERY_TIME_MILLIS));
         long writeId = openWrite();

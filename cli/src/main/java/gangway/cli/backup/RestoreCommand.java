@@ -58,6 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restoreBackup(Connection connection) throws IOException, SQLException {
         BackupManifest manifest = BackupManifest.fromBytes(directory.readManifest());
+        executeSql(connection, "SET idle_in_transaction_session_timeout = 0");
         connection.setAutoCommit(false);
         try (SegmentStore store = directory.openSegments()) {
             if (selection == null) {

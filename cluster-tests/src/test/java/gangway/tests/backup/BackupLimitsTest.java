@@ -106,10 +106,13 @@ class BackupLimitsTest {
     @Test
     void restoresTheSettingsOfTheRestoringUser() throws Exception {
         try (TestCluster cluster = startCluster("256m")) {
-            cluster.executeSql("ALTER USER admin SET search_path = ledger");
+            cluster.executeSql("CREATE TABLE charges AS SELECT 1 AS n", "ALTER USER admin SET search_path = ledger");
             runCommand("backup", cluster, "admin", directory).requireSuccess();
             cluster.executeSql(
-                    "ALTER USER admin SET search_path = drafts", "ALTER USER admin SET statement_timeout = '1h'");
+                    "DROP TABLE public.charges",
+                    "ALTER USER admin SET search_path = drafts",
+                    "ALTER USER admin SET statement_timeout = '1h'",
+                    "ALTER USER admin SET idle_in_transaction_session_timeout = 1");
 
             runCommand("restore", cluster, "admin", directory).requireSuccess();
 
@@ -172,7 +175,7 @@ class BackupLimitsTest {
                     "ALTER TABLE charges OWNER TO finance");
             runCommand("backup", cluster, "admin", directory).requireSuccess();
             cluster.executeSql(
-                    "DROP TABLE charges",
+                    "DROP TABLE public.charges",
                     "ALTER TEAM finance SET (storage_limit = '1MB')",
                     "ALTER TEAM admin SET (storage_limit = '1MB')");
 

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
 import gangway.tests.fixture.PostgresServer;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -414,6 +418,42 @@ class ClientSecurityTest {
                 .isEqualTo(404);
     }
 
+    /** The JDK's server cannot close a TLS connection while a write to it is blocked. */
+    @Test
+    void stalledDownloadBlocksNeitherOtherRequestsNorAStop() throws Exception {
+        int port = ports.getBasePort() + 7;
+        Process coordinator = startNode("coordinator", 5, "--sql-port", port - 1, "--http-port", port);
+        String sql = "SELECT repeat('x', amount * 10) FROM ledger.salaries, generate_series(1, 30000)";
+        assertThat(sendHttp("ana", PASSWORD, "POST", "", sql).statusCode()).isEqualTo(202);
+        String ticketId = admin.queryRows("SELECT max(ticket_id) FROM gangway.tickets WHERE team = 'finance'")
+                .getFirst();
+        admin.waitForRows("SELECT state FROM gangway.tickets WHERE ticket_id = " + ticketId, "succeeded");
+        TestCluster.waitUntilAsserted(() -> assertThatNoException()
+                .isThrownBy(() -> startDownload(port, "/health").close()));
+
+        try (Socket _ = startDownload(port, "/v1/queries/" + ticketId + "/result")) {
+            // The server allows 60 s for a request.
+            Thread.sleep(Duration.ofSeconds(65));
+            startDownload(port, "/health").close();
+
+            coordinator.destroy();
+            assertThat(coordinator.onExit()).succeedsWithin(Duration.ofSeconds(90));
+        }
+    }
+
+    /** Sends a GET with a body, and reads only the status of its response. */
+    private static Socket startDownload(int port, String path) throws IOException {
+        Socket socket =
+                credentials.sslContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream()
+                .write("GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Basic %s\r\nContent-Length: 2\r\n\r\n{}"
+                        .formatted(path, Base64.getEncoder().encodeToString(("ana:" + PASSWORD).getBytes(UTF_8)))
+                        .getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+        return socket;
+    }
+
     @Test
     void writesNoPasswordToAFileTicketOrActivityRow() throws Exception {
         String sql = "ALTER USER ana PASSWORD '" + PASSWORD + "'";
@@ -432,13 +472,15 @@ class ClientSecurityTest {
         }
     }
 
-    private static void startNode(String role, int portOffset, Object... options) throws IOException {
+    @CanIgnoreReturnValue
+    private static Process startNode(String role, int portOffset, Object... options) throws IOException {
+        String name = Files.exists(directory.resolve(role)) ? role + portOffset : role;
         List<Object> arguments = new ArrayList<>(List.of(
                 role,
                 "--name",
-                role,
+                name,
                 "--data-directory",
-                directory.resolve(role),
+                directory.resolve(name),
                 "--credentials",
                 credentials.directory(),
                 "--managers",
@@ -448,8 +490,9 @@ class ClientSecurityTest {
         arguments.addAll(List.of(options));
         processes.add(GangwayCommand.prepareGangway(arguments.toArray())
                 .redirectErrorStream(true)
-                .redirectOutput(directory.resolve(role + ".log").toFile())
+                .redirectOutput(directory.resolve(name + ".log").toFile())
                 .start());
+        return processes.getLast();
     }
 
     private static SqlClient connect(String user, String password, String sslMode) throws SQLException {

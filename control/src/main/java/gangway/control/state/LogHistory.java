@@ -81,15 +81,13 @@ public final class LogHistory {
         }
     }
 
-    /** Returns the lowest id of a write whose commit a reported loss may include, or {@code Long.MAX_VALUE}. */
+    /**
+     * Returns the lowest id of a write whose commit may be lost because the managers resumed from an old state, or
+     * {@code Long.MAX_VALUE}. That may have happened in any epoch after the newest stored write, even if no worker has reported it.
+     */
     long findFirstLostWriteId(Catalog catalog) {
-        if (loss == null) {
-            return Long.MAX_VALUE;
-        }
-        // Epoch ids are wall times, so the managers resumed from the old state in an epoch after the worker's.
-        long seenEpochId = loss.position().epochId();
-        // A wrong clock misorders the epochs. Those after the newest stored write can be included without affecting a
-        // table.
+        // Epoch ids are wall times, so the managers resumed in an epoch after the worker's, unless a clock was wrong.
+        long seenEpochId = loss == null ? Long.MAX_VALUE : loss.position().epochId();
         long maxStoredWriteId = catalog.tables().values().stream()
                 .flatMap(table -> table.writes().getContents().writes().stream())
                 .mapToLong(Write::writeId)
@@ -97,9 +95,9 @@ public final class LogHistory {
                 .orElse(0);
         return epochs.stream()
                 .filter(epoch -> epoch.id() > seenEpochId || epoch.firstStateIndex() > maxStoredWriteId)
+                .mapToLong(Epoch::firstWriteId)
                 .findFirst()
-                .orElse(epochs.getLast())
-                .firstWriteId();
+                .orElse(loss == null ? Long.MAX_VALUE : epochs.getLast().firstWriteId());
     }
 
     @Nullable

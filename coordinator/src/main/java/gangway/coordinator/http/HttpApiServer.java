@@ -28,9 +28,14 @@ import gangway.coordinator.system.ClusterReader;
 import gangway.node.NodeConfig;
 import gangway.node.credentials.Credentials;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -56,6 +61,7 @@ public final class HttpApiServer implements AutoCloseable {
     }
 
     private final HttpServer server;
+    private final ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor();
     private final QueryService queries;
     private final RequestGuard guard;
     private final TicketResource tickets;
@@ -82,7 +88,7 @@ public final class HttpApiServer implements AutoCloseable {
         server.bind(new InetSocketAddress(config.listenAddress(), port), ACCEPT_BACKLOG);
         HttpApiServer api = new HttpApiServer(server, queries, history, authenticator);
         server.createContext("/", api::handleExchange);
-        server.setExecutor(Thread::startVirtualThread);
+        server.setExecutor(api.handlers);
         server.start();
         return api;
     }
@@ -94,6 +100,8 @@ public final class HttpApiServer implements AutoCloseable {
     /** Lets the responses in progress finish first. */
     @Override
     public void close() {
+        // The server cannot close a TLS connection while a handler is blocked in a write to it.
+        var _ = ForkJoinPool.commonPool().schedule(handlers::shutdownNow, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         server.stop(STOP_TIMEOUT_SECONDS);
     }
 
@@ -106,6 +114,10 @@ public final class HttpApiServer implements AutoCloseable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         exchange.getResponseHeaders().set("Cache-Control", "no-store");
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        if (!exchange.getRequestMethod().equals("POST")) {
+            // While a body is unread, maxReqTime applies to the response too.
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+        }
         try {
             guard.checkHostAndOrigin(exchange.getRequestHeaders());
             routeRequest(exchange);

@@ -17,6 +17,7 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import gangway.node.options.StartupException;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** Configures Logback, which loads this class as a service. A {@code logback.xml} would make each node load an XML parser. */
@@ -40,7 +41,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
             // Logback's file name patterns have no escape for it, and rotation would fail silently.
             throw new StartupException("--log-file must not contain \"%\", got " + file);
         }
-        RollingFileAppender<ILoggingEvent> appender = new RollingFileAppender<>();
+        RollingFileAppender<ILoggingEvent> appender = new ReopeningAppender();
         appender.setFile(file.toString());
 
         FixedWindowRollingPolicy rotation = new FixedWindowRollingPolicy();
@@ -77,5 +78,24 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.detachAndStopAllAppenders();
         root.addAppender(appender);
+    }
+
+    /** Logback itself does not try again to create a file that a rotation could not. */
+    private static final class ReopeningAppender extends RollingFileAppender<ILoggingEvent> {
+        @Override
+        protected void subAppend(ILoggingEvent event) {
+            streamWriteLock.lock();
+            try {
+                if (getOutputStream() == null) {
+                    openFile(getFile());
+                }
+            } catch (IOException exception) {
+                addError("cannot create " + getFile(), exception);
+                return;
+            } finally {
+                streamWriteLock.unlock();
+            }
+            super.subAppend(event);
+        }
     }
 }

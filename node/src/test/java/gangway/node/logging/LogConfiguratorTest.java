@@ -10,6 +10,7 @@ import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,24 @@ class LogConfiguratorTest {
                 .hasSize(5)
                 .allSatisfy(file -> assertThat(Files.size(file)).isLessThan(1_200));
         assertThat(logDirectory.resolve("node.log")).content().contains("Event 199");
+    }
+
+    @Test
+    void resumesAfterARotationCouldNotCreateItsFile() throws IOException {
+        Path logDirectory = directory.resolve("logs");
+        LogConfigurator.redirectToFile(context, logDirectory.resolve("node.log"), 1);
+        Files.move(logDirectory, directory.resolve("moved"));
+        for (String suffix : List.of("", ".1", ".2", ".3", ".4")) {
+            Files.createDirectories(logDirectory.resolve("node.log" + suffix, "entry"));
+        }
+        for (int index = 0; index < 20; index++) {
+            logger.info("Event {}", index);
+        }
+        Files.move(logDirectory, directory.resolve("unwritable"));
+
+        logger.info("Later event");
+
+        assertThat(logDirectory.resolve("node.log")).content().contains("Later event");
     }
 
     @Test
