@@ -36,4 +36,5 @@ Median time of `COMMIT` with three workers on four shared cores:
 | 2,000 rows in 400 shards | 55 ms | 5 ms | 61 ms |
 | 3 million rows | 1.8 s | 7 ms | 103 ms |
 
+In one run on busy cores, the commit of 1.9 million files on one worker took 177 s instead of 9 s. It was not profiled.
 A worker that has just paused delays a commit by 2.5 s. `VerifyFiles` is new in node protocol 7.
