@@ -205,7 +205,9 @@ public record Catalog(
     /** Builds the view of one shard, in time that follows the table's write count. */
     public Shard getShard(long tableId, int shard) {
         Table table = getTable(tableId);
-        return Shard.createView(table, shard, getPlacement(table).get(shard));
+        return new Shard(
+                table.writes().listSegments(shard),
+                requireNonNull(StoredTable.findTable(this, tableId)).listReplicas(shard));
     }
 
     public List<Shard> listShards(long tableId) {

@@ -87,6 +87,18 @@ final class DrainTest {
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactlyInAnyOrder(1, 2);
     }
 
+    @Test
+    void newReplicaIsNotInSyncWhileItLacksOnlyRetainedFiles() {
+        addWorkers(3);
+        applyChanges(planTable(false), createWrite(0, 1, 2));
+        applyChanges(new CatalogChange.RetainFiles(catalog.version()), new CatalogChange.TruncateTable(TABLE_ID));
+        addWorkers(1);
+        drainWorker(0);
+
+        assertThat(getMembership(0)).isEqualTo(Worker.Membership.DRAINING);
+        assertThat(catalog.getShard(TABLE_ID, 0).replicas()).contains(new Replica(3, Set.of(lastWriteId), false));
+    }
+
     private void addWorkers(int workerCount) {
         for (int count = 0; count < workerCount; count++) {
             int index = catalog.workers().size();
