@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import gangway.tests.fixture.TestCluster;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -12,6 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs far more spilling queries at once than the workers' memory and disk space can hold. */
 class SpaceShortageTest {
@@ -52,6 +55,35 @@ class SpaceShortageTest {
             }
             System.out.println("tickets by attempt count: "
                     + cluster.queryRows("SELECT attempt, count(*) FROM gangway.tickets GROUP BY 1 ORDER BY 1"));
+        }
+    }
+
+    /** With 8 threads a task gains further drivers. With 2, each has only its first. */
+    @ParameterizedTest(name = "queryCount={0}, threadCount={1}")
+    @CsvSource({"24, 8, 1000000", "96, 2, 500000"})
+    void finishesQueriesWhoseDriversExceedTheHeap(int queryCount, int threadCount, int rowCount) throws Exception {
+        try (TestCluster cluster =
+                        TestCluster.start("--managers=1", "--coordinators=1", "--workers=2", "--worker-memory=64MB");
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.executeSql(
+                    "CREATE TABLE shipments DISTRIBUTED BY (id) AS SELECT i AS id, i * 7919::bigint AS code, md5(i::text) AS reference FROM generate_series(1, %s) i"
+                            .formatted(rowCount));
+
+            List<Future<List<String>>> results = IntStream.range(0, queryCount)
+                    .mapToObj(queryIndex -> executor.submit(() -> {
+                        try (Connection connection = cluster.openConnection(0, "team" + queryIndex % 4);
+                                Statement statement = connection.createStatement()) {
+                            statement.execute("SET gangway.max_threads_per_worker = " + threadCount);
+                            return TestCluster.queryRows(
+                                    connection,
+                                    "SELECT count(DISTINCT reference) + count(DISTINCT code) FROM shipments");
+                        }
+                    }))
+                    .toList();
+
+            for (Future<List<String>> result : results) {
+                assertThat(result.get()).containsExactly(String.valueOf(2 * rowCount));
+            }
         }
     }
 }

@@ -19,11 +19,15 @@ public final class DriverThread implements DriverContext, Waiter {
 
     private static final long THROTTLE_POLL_NANOS = 20_000_000;
 
+    /** A driver that has run for less than this is exempt from the {@link DriverLimit}, so short queries are not requeued. */
+    private static final long MIN_BUSY_NANOS = 2_000_000;
+
     private final QueryContext query;
     private final TaskRunner task;
     private final ScheduledThread thread;
     private final ThreadPermits permits;
     private long permitSliceEndNanos;
+    private boolean hasReservedMemory;
 
     /** Set only during a {@link BlockingCall}: an interrupt anywhere else could close a channel that others share. */
     private @Nullable Thread interruptibleThread;
@@ -77,6 +81,14 @@ public final class DriverThread implements DriverContext, Waiter {
         while (task.isThrottled()) {
             sleep(THROTTLE_POLL_NANOS);
         }
+        // A query whose client has received rows cannot be requeued.
+        if (!hasReservedMemory
+                && task.getDriverLimit().requiresReservation()
+                && thread.getRunningNanos() >= MIN_BUSY_NANOS
+                && !task.hasOutput()) {
+            query.getMemoryQuota().reserve(DriverLimit.RESERVATION_BYTES);
+            hasReservedMemory = true;
+        }
         if (thread.passCheckpoint()) {
             task.addDriver();
         }
@@ -108,6 +120,12 @@ public final class DriverThread implements DriverContext, Waiter {
     @Override
     public void resume() {
         thread.resume();
+    }
+
+    void releaseMemory() {
+        if (hasReservedMemory) {
+            query.getMemoryQuota().release(DriverLimit.RESERVATION_BYTES);
+        }
     }
 
     <T> T awaitFuture(CompletableFuture<T> future) {

@@ -21,6 +21,7 @@ public final class MemoryPool {
     private final SharedResource shared;
     private final Multiset<String> queriesByTeam = ConcurrentHashMultiset.create();
     private final CollectionThrottle throttle = new CollectionThrottle(this);
+    private final DriverLimit driverLimit = new DriverLimit();
 
     public MemoryPool(long memoryBytes, int threadCapacity) {
         bytesPerPermit = memoryBytes / 8 / threadCapacity;
@@ -49,6 +50,10 @@ public final class MemoryPool {
     @Nullable
     String findDominantTeam() {
         return shared.findDominantTeam(spillThresholdBytes / 8);
+    }
+
+    DriverLimit getDriverLimit() {
+        return driverLimit;
     }
 
     boolean hasQueryOfOtherTeam(String team) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage on this worker. It starts with one driver, and gains more, up to its thread count, only while it has work
- * for them and the scheduler has cores for them. Thread-safe.
+ * for them and the worker has cores and heap for them. Thread-safe.
  */
 public final class TaskRunner implements TaskContext {
     private final QueryContext query;
@@ -51,6 +51,7 @@ public final class TaskRunner implements TaskContext {
 
     /** Works on the task in {@code driver}'s thread. The last driver to leave passes the report to {@code onExited}. */
     public void runDriver(DriverThread driver, Consumer<TaskReport> onExited) {
+        getDriverLimit().adjustDriverCount(1);
         try {
             query.throwIfFailed();
             PlanNode root = query.getPlan().stageRoots().get(assignment.stageId());
@@ -74,6 +75,9 @@ public final class TaskRunner implements TaskContext {
             output.finishStreams();
         } catch (RuntimeException | Error exception) {
             query.failWithException(exception);
+        } finally {
+            getDriverLimit().adjustDriverCount(-1);
+            driver.releaseMemory();
         }
         if (recordExit(driver)) {
             onExited.accept(createReport());
@@ -109,6 +113,14 @@ public final class TaskRunner implements TaskContext {
         return services.spoolSpace().directory();
     }
 
+    DriverLimit getDriverLimit() {
+        return services.memoryPool().getDriverLimit();
+    }
+
+    boolean hasOutput() {
+        return output.getRowCount() > 0;
+    }
+
     boolean isThrottled() {
         return services.memoryPool().getThrottle().mustWait(query.getGrant().team());
     }
@@ -117,6 +129,7 @@ public final class TaskRunner implements TaskContext {
     void addDriver() {
         synchronized (this) {
             if (exitedDriverCount > 0
+                    || !getDriverLimit().canAddDriver()
                     || startedDriverCount
                             >= Math.min(
                                     assignment.threadCount(),
