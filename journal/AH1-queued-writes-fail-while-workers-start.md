@@ -24,4 +24,4 @@ is analyzed again for each such plan.
 
 ## Cost
 
-While most workers are down, such a write waits until they return or it is cancelled. Otherwise it fails after about 22 s, with 58030 instead of 40001.
+Its team's later tickets wait behind such a write, at first without a bound ([CB1](CB1-waiting-write-blocks-reads.md)). If no worker is starting, it fails after about 22 s, with 58030 instead of 40001.

@@ -139,6 +139,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
+- [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
 - [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
 - [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
 - [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)
@@ -146,14 +147,18 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
 - [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
+- [BQ6: a later table captured a view's regclass literal](BQ6-regclass-literal-captured.md)
+- [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
+- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
 - [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
 - [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
 - [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
+- [CB1: while most workers were down, an HTTP write blocked its team's reads](CB1-waiting-write-blocks-reads.md)
+- [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
-- [BQ6: a later table captured a view's regclass literal](BQ6-regclass-literal-captured.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
 - [KC1: a machine's loss at peak failed queries on 400 workers](KC1-congestion-after-machine-loss.md)
 - [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)
@@ -162,7 +167,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [KC5: a manager that restarts while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
 - [KC7: Messages in transport queues counted against no team](KC7-uncounted-transport-queues.md)
 - [KC9: Calls without checkpoints could stall another team](KC9-long-calls-hold-all-carriers.md)
-- [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
 - [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)
 - [KC12: files and directories that a power failure could remove](KC12-missing-synchronizations.md)
 - [KC16: replaced files stay while a manager is down or a snapshot is open](KC16-replaced-files-fill-disks.md)
@@ -441,8 +445,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)
-- [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
-- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

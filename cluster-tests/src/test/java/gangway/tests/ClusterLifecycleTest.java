@@ -63,6 +63,24 @@ final class ClusterLifecycleTest {
     }
 
     @Test
+    void httpWriteStopsWaitingForLostWorkersSoThatItsTeamCanRead() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 3)) {
+            cluster.executeSql("CREATE TABLE parcels AS SELECT 1 AS id");
+            List.of("worker-1", "worker-2").forEach(cluster::killNode);
+            assertThat(cluster.sendHttp(
+                                    0, "admin", "POST", "/v1/queries", "{\"sql\": \"INSERT INTO parcels VALUES (2)\"}")
+                            .statusCode())
+                    .isEqualTo(202);
+
+            waitUntilAsserted(
+                    () -> assertThat(cluster.queryRows("SELECT state FROM gangway.tickets WHERE sql LIKE 'INSERT%(2)'"))
+                            .containsExactly("failed"));
+
+            assertThat(cluster.queryRows("TABLE parcels")).containsExactly("1");
+        }
+    }
+
+    @Test
     void restartKeepsDataTeamsAndQueuedHttpTickets() throws Exception {
         try (TestCluster cluster = TestCluster.start("--workers", 3)) {
             cluster.executeSql(

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.User;
+import gangway.coordinator.security.Authenticator;
 import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
@@ -79,6 +84,22 @@ class ClientSecurityTest {
     static void stopCluster() throws IOException {
         processes.forEach(process -> process.destroyForcibly().onExit().join());
         ports.close();
+    }
+
+    /** A cluster without credentials stores such a user for {@code ALTER USER admin SET}, and in a restore. */
+    @Test
+    void storedAdministratorWithoutAPasswordHasTheInitialOne() {
+        Authenticator authenticator = new Authenticator(null, credentials);
+        Catalog catalog = Catalog.INITIAL.applyChanges(List.of(
+                new CatalogChange.CreateTeam("admin", TeamOptions.NONE, true),
+                new CatalogChange.CreateUser(new User("admin", 0)),
+                new CatalogChange.CreateUser(new User("operator", 1).withAccess(List.of("admin"), true))));
+
+        assertThat(authenticator.findUser(catalog, "admin").passwordVerifier())
+                .isNotNull()
+                .isEqualTo(authenticator.findUser(Catalog.INITIAL, "admin").passwordVerifier());
+        assertThat(authenticator.findUser(catalog, "operator").passwordVerifier())
+                .isNull();
     }
 
     @Test

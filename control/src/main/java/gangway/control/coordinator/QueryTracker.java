@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of the queries whose tickets this coordinator owns. */
 final class QueryTracker {
     private static final long PLAN_RETRY_INTERVAL_MILLIS = 500;
+    private static final long MAX_WORKER_START_GAP_MILLIS = 60_000;
     private static final SqlError LEASE_EXPIRED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the coordinator's lease expired before the query finished");
 
@@ -54,6 +55,8 @@ final class QueryTracker {
         /** Whether the current plan was requested after the timeout, so that its failure ends the ticket. */
         boolean isLastPlan;
 
+        boolean awaitsWritableTable;
+
         Query(long queryId, boolean isDetached, boolean isAttachedRead) {
             this.queryId = queryId;
             this.isDetached = isDetached;
@@ -72,6 +75,9 @@ final class QueryTracker {
     private long leaderlessAtMillis = Long.MIN_VALUE;
 
     private long workersStartingAtMillis = Long.MIN_VALUE;
+
+    /** The plan timeout of a write that waits for replicas restarts no later than this. */
+    private long maxWriteRestartMillis = Long.MIN_VALUE;
 
     private List<Worker> workersAtLeaseStart = List.of();
     private long restartedWorkerCount;
@@ -107,6 +113,7 @@ final class QueryTracker {
         }
         boolean lacksReplica = error.state() == SqlState.IO_ERROR;
         if (lacksReplica && !query.isLastPlan) {
+            query.awaitsWritableTable = error.equals(Timeouts.UNWRITABLE_TABLE_ERROR);
             queriesAwaitingReplica.add(query);
         } else {
             SqlError cause = lacksReplica ? Timeouts.PLAN_TIMEOUT_ERROR : error;
@@ -242,7 +249,11 @@ final class QueryTracker {
             long startMillis = Longs.max(
                     query.firstPlanRetryAtMillis,
                     leaderlessAtMillis,
-                    query.isDetached ? workersStartingAtMillis : Long.MIN_VALUE);
+                    query.isDetached
+                            ? Math.min(
+                                    workersStartingAtMillis,
+                                    query.awaitsWritableTable ? maxWriteRestartMillis : Long.MAX_VALUE)
+                            : Long.MIN_VALUE);
             query.isLastPlan = nowMillis - startMillis >= Timeouts.PLAN_TIMEOUT_MILLIS;
             effects.accept(new CoordinatorEffect.PlanRequired(query.queryId));
         }
@@ -266,6 +277,9 @@ final class QueryTracker {
                 .count();
         if (restartedWorkerCount > previousCount || TicketRegistry.isClusterStarting(catalog)) {
             workersStartingAtMillis = nowMillis;
+        }
+        if (restartedWorkerCount > previousCount || catalog.getLiveWorkers().length == 0) {
+            maxWriteRestartMillis = nowMillis + MAX_WORKER_START_GAP_MILLIS;
         }
     }
 

@@ -29,6 +29,10 @@ public final class Timeouts {
     /** How long a missing replica may prevent the plan of a queued ticket. It is part of the stored format. */
     public static final long PLAN_TIMEOUT_MILLIS = 15_000;
 
+    /** Fails the plan of a write that waits for replicas. Unlike a read, it waits while other tickets could run. */
+    public static final SqlError UNWRITABLE_TABLE_ERROR =
+            new SqlError(SqlState.IO_ERROR, "too few replicas of the written table are live");
+
     public static final SqlError PLAN_TIMEOUT_ERROR = new SqlError(
                     SqlState.IO_ERROR,
                     "no plan with enough live replicas of every shard was found within " + PLAN_TIMEOUT_MILLIS + " ms")

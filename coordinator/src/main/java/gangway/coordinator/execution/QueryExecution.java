@@ -245,7 +245,7 @@ final class QueryExecution implements Attempt.Listener {
         DistributedPlan plan = plans.createPlan(catalog);
         if (requiresWritableTable && !isWritable(catalog, plan.findWrite())) {
             discardSchemaChange();
-            throw new SqlException(SqlState.IO_ERROR, "too few replicas of the written table are live");
+            throw new SqlException(Timeouts.UNWRITABLE_TABLE_ERROR);
         }
         handle.setReadSet(new ReadSet(
                 specification.transaction().selectBase(committedCatalog).version(), plan.tables()));

@@ -157,7 +157,10 @@ public final class Authenticator {
     public @Nullable User findUser(Catalog catalog, String userName) {
         User user = catalog.users().get(userName);
         if (user != null) {
-            return user;
+            // A cluster may have stored the administrator before it had credentials.
+            return user.passwordVerifier() == null && userName.equals(User.ADMINISTRATOR_NAME)
+                    ? user.withPassword(initialAdministratorVerifier)
+                    : user;
         }
         if (userName.equals(User.ADMINISTRATOR_NAME)) {
             return new User(userName, 0)
