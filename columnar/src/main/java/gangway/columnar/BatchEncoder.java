@@ -171,9 +171,15 @@ public final class BatchEncoder {
                     usedCount,
                     () -> writeSelectedText(entries, compactor.getUsedEntries(), usedCount),
                     compactor.getCodes());
-        } else {
-            writeHeader(TEXT, vector.nulls(), rowCount);
+        } else if (vector.nulls() == null) {
+            writeHeader(TEXT, null, rowCount);
             writeSelectedText(entries, vector.codes(), rowCount);
+        } else {
+            // The builder omits the entries of NULL rows.
+            VectorBuilder values = new VectorBuilder(DataType.TEXT);
+            values.appendRange(vector, 0, rowCount);
+            writeHeader(TEXT, vector.nulls(), rowCount);
+            writeText((TextVector) values.build(), rowCount);
         }
     }
 

@@ -194,6 +194,8 @@ public final class VectorBuilder {
             when layout == Layout.DECIMALS -> vector.copyRange(startIndex, count, decimals, firstRow);
             case IntervalVector vector -> vector.copyRange(startIndex, count, intervals, firstRow);
             case TextVector vector -> copyTextRange(vector, startIndex, count);
+            case DictionaryVector vector
+            when vector.nulls() != null -> copyNullableEntries(vector, null, startIndex, count);
             case DictionaryVector vector ->
                 copySelectedText(vector.dictionary().getEntries(), vector.codes(), startIndex, count);
             default -> {
@@ -225,6 +227,8 @@ public final class VectorBuilder {
             when layout == Layout.DECIMALS -> vector.gatherRows(selection, offset, count, decimals, firstRow);
             case IntervalVector vector -> vector.gatherRows(selection, offset, count, intervals, firstRow);
             case TextVector vector -> copySelectedText(vector, selection, offset, count);
+            case DictionaryVector vector
+            when vector.nulls() != null -> copyNullableEntries(vector, selection, offset, count);
             case DictionaryVector vector -> {
                 // The offsets that are about to be written hold the entry indexes until then.
                 Gatherer.gatherInts(vector.codes(), selection, offset, count, offsets, firstRow + 1);
@@ -366,12 +370,34 @@ public final class VectorBuilder {
         for (int index = offset; index < offset + count; index++) {
             end += sourceOffsets[selection[index] + 1] - sourceOffsets[selection[index]];
         }
+        reserveSelectedText(source, count, end);
+        CopyLoops.appendRows(source.bytes(), sourceOffsets, selection, offset, count, bytes, offsets, rowCount);
+    }
+
+    /** Copies no bytes for a NULL, whose code can be that of a long entry. A null {@code selection} is the identity. */
+    private void copyNullableEntries(DictionaryVector source, int @Nullable [] selection, int offset, int count) {
+        TextVector entries = source.dictionary().getEntries();
+        long end = offsets[rowCount];
+        for (int index = offset; index < offset + count; index++) {
+            end += source.getValueLength(selection == null ? index : selection[index]);
+        }
+        reserveSelectedText(entries, count, end);
+        for (int index = 0; index < count; index++) {
+            int sourceRow = selection == null ? offset + index : selection[offset + index];
+            int start = offsets[rowCount + index];
+            int length = source.getValueLength(sourceRow);
+            System.arraycopy(entries.bytes(), entries.offsets()[source.codes()[sourceRow]], bytes, start, length);
+            offsets[rowCount + index + 1] = start + length;
+        }
+    }
+
+    /** Grows the text buffer to {@code end} bytes, for {@code count} rows of {@code source}. */
+    private void reserveSelectedText(TextVector source, int count, long end) {
         // A selection that repeats a row can outgrow its source. An operator counts a copy of many batches itself.
         if (end - offsets[rowCount] > source.bytes().length && count <= Batch.MAX_ROW_COUNT) {
             LargeValues.announceSize(end - offsets[rowCount]);
         }
         reserveBytes(Math.toIntExact(end));
-        CopyLoops.appendRows(source.bytes(), sourceOffsets, selection, offset, count, bytes, offsets, rowCount);
     }
 
     private void appendNumeric(BigDecimal value) {

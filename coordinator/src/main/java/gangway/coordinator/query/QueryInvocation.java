@@ -92,7 +92,7 @@ public record QueryInvocation(
 
     /** The insert buffer copies {@code rows} into growing arrays, and a flush copies them again. */
     SessionMemory.Allocation reserveInsertMemory(Batch rows) {
-        return memory.openAllocation().resize(5 * BatchSizes.estimateBytes(rows));
+        return memory.openAllocation().resize(5 * BatchSizes.estimateValueBytes(rows));
     }
 
     QuerySpecification.Work createDistributedWork(Settings settings) {

@@ -204,7 +204,7 @@ public final class QueryRunner {
                     invocation.query().getColumns(),
                     new BatchRowStream(
                             batch,
-                            session.getMemory().openAllocation().resize(BatchSizes.estimateBytes(batch))::close));
+                            session.getMemory().openAllocation().resize(BatchSizes.estimateValueBytes(batch))::close));
         }
         TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
         RowStream rows = tickets.awaitRows(submitted.handle());

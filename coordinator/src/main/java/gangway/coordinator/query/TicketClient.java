@@ -178,7 +178,7 @@ final class TicketClient {
                     cancellation.throwIfCanceled();
                     Batch batch = handle.readBatch();
                     // The page, the preview with its own decoder, and the output buffer are as large as the batch.
-                    allocation.resize(batch == null ? 0 : 4 * BatchSizes.estimateBytes(batch));
+                    allocation.resize(batch == null ? 0 : 4 * BatchSizes.estimateValueBytes(batch));
                     return batch;
                 },
                 handle::openPreview,

@@ -23,7 +23,7 @@ public final class BatchSizes {
         return Math.clamp(TARGET_BYTES * rowCount / Math.max(1, byteCount), 1, Batch.MAX_ROW_COUNT);
     }
 
-    /** Returns the bytes that a copy of {@code batch} takes if it keeps no dictionary. */
+    /** Returns the bytes that a copy of {@code batch} takes if it keeps no dictionary, and each row has an entry of mean length. */
     public static long estimateBytes(Batch batch) {
         long rowCount = batch.rowCount();
         long byteCount = Long.BYTES * rowCount * batch.columns().length;
@@ -31,8 +31,7 @@ public final class BatchSizes {
             if (column instanceof TextVector text) {
                 byteCount += countTextBytes(text, batch.rowCount());
             } else if (column instanceof DictionaryVector(int[] _, Dictionary dictionary, boolean[] _)) {
-                byteCount +=
-                        rowCount * countTextBytes(dictionary.getEntries(), dictionary.getSize()) / dictionary.getSize();
+                byteCount += estimateEntryBytes(dictionary, rowCount);
             } else if (column instanceof DecimalVector || column instanceof IntervalVector) {
                 byteCount += Long.BYTES * rowCount;
             } else if (column instanceof ObjectVector objects) {
@@ -40,6 +39,25 @@ public final class BatchSizes {
             }
         }
         return byteCount;
+    }
+
+    /** Like {@link #estimateBytes}, but reads each row, and counts no more for a dictionary column than its values have. */
+    public static long estimateValueBytes(Batch batch) {
+        long byteCount = estimateBytes(batch);
+        for (Vector column : batch.columns()) {
+            if (column instanceof DictionaryVector text) {
+                long valueBytes = 0;
+                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                    valueBytes += text.getValueLength(rowIndex);
+                }
+                byteCount -= Math.max(0, estimateEntryBytes(text.dictionary(), batch.rowCount()) - valueBytes);
+            }
+        }
+        return byteCount;
+    }
+
+    private static long estimateEntryBytes(Dictionary dictionary, long rowCount) {
+        return rowCount * countTextBytes(dictionary.getEntries(), dictionary.getSize()) / dictionary.getSize();
     }
 
     private static int countTextBytes(TextVector text, int rowCount) {

@@ -54,7 +54,7 @@ public final class BranchSelector {
     public Vector mergeResults(long[] choices, int rowCount) {
         Vector values = haveOneClass() ? mergeValues(choices, rowCount) : null;
         if (values == null && builder.getType().getRepresentation() == TypeKind.Representation.TEXT) {
-            values = mergeText(choices, rowCount);
+            return mergeText(choices, rowCount);
         }
         return values == null ? copyChosenRows(choices, rowCount) : values.withNulls(mergeNulls(choices, rowCount));
     }
@@ -114,13 +114,16 @@ public final class BranchSelector {
         TextRows[] sources = new TextRows[branchResults.length];
         Arrays.setAll(sources, index -> TextRows.of(branchResults[index]).withCodes(rowCount));
         int[] offsets = buffers.getInts(rowCount + 1);
+        boolean[] nulls = mergeNulls(choices, rowCount);
         text.truncate(0);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            sources[(int) choices[rowIndex]].writeRow(rowIndex, text);
+            if (nulls == null || !nulls[rowIndex]) {
+                sources[(int) choices[rowIndex]].writeRow(rowIndex, text);
+            }
             offsets[rowIndex + 1] = text.getLength();
             LargeValues.announceSize(text.getLength());
         }
-        return new TextVector(text.getBytes(), offsets, null);
+        return new TextVector(text.getBytes(), offsets, nulls);
     }
 
     private long[] mergeLongs(Function<Vector, long[]> accessor, long[] choices, int rowCount, long[] results) {
