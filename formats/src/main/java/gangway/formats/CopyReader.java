@@ -198,6 +198,10 @@ public final class CopyReader {
     private void readRow() {
         int fieldCount = builders.length == 0 && scanner.isEmptyLine ? 0 : scanner.getFieldCount();
         if (fieldCount != builders.length) {
+            // As in PostgreSQL, an invalid value precedes a missing one, so ON_ERROR can skip a footer.
+            if (fieldCount < builders.length && options.rejectLimit > 0 && !tryReadFields(fieldCount)) {
+                return;
+            }
             throw createFormatError(
                     fieldCount > builders.length
                             ? "extra data after last expected column"
@@ -208,15 +212,22 @@ public final class CopyReader {
             readPage();
             return;
         }
+        if (tryReadFields(fieldCount)) {
+            countRow();
+        }
+    }
+
+    /** Returns false if {@code ON_ERROR} skips the row. */
+    private boolean tryReadFields(int fieldCount) {
         for (int index = 0; index < fieldCount; index++) {
             try {
                 readField(index);
             } catch (SqlException exception) {
                 rejectRow(index, exception);
-                return;
+                return false;
             }
         }
-        countRow();
+        return true;
     }
 
     private void readField(int index) {

@@ -15,7 +15,7 @@ import java.util.List;
 
 /** Formats rows for {@code COPY TO}. Not thread-safe. */
 public final class CopyWriter {
-    private static final String PLAIN_CHARACTERS = "0123456789+-.: BCtf";
+    private static final String PLAIN_CHARACTERS = "0123456789+-.: BCtfiny";
 
     private final List<CopyColumn> columns;
     private final CopyOptions options;

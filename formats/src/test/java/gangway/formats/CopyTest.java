@@ -113,6 +113,7 @@ class CopyTest {
             format=csv force_null=note | 1,""/ | [[1, null]]
             format=csv header=match | id,note/1,a"b,c"d | [[1, ab,cd]]
             format=csv on_error=ignore | 1,a/x,b/3,c | [[1, a], [3, c]]
+            format=csv on_error=ignore | 1,a/Total/3,c | [[1, a], [3, c]]
             format=csv encoding=latin1 | 1,é | [[1, é]]
             """)
     void appliesOptions(String options, String lines, String expectedRows) {
@@ -126,6 +127,7 @@ class CopyTest {
             format=csv | 1,a/2,"cut off | 22P04 | COPY t, line 2
             format=csv | 1,a,b | 22P04 | COPY t, line 1
             format=csv | 1,a/2 | 22P04 | COPY t, line 2
+            format=csv on_error=ignore | 1,a/2 | 22P04 | COPY t, line 2
             format=csv | ,a | 23502 | COPY t, line 1, column id
             format=csv | 1,é | 22021 | COPY t, line 1
             format=csv | 1,a/\\./2,b | 22P04 | COPY t, line 3
@@ -239,6 +241,19 @@ class CopyTest {
                         .hasMessageContaining("invalid input syntax");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format=csv null=infinity", "format=csv delimiter=y"})
+    void quotesAmbiguousInfiniteDate(String options) {
+        List<CopyColumn> columns = List.of(new CopyColumn("due_date", DataType.DATE, true));
+        List<List<Object>> rows = readRows(columns, "format=csv", "infinity\n".getBytes(UTF_8), 3);
+        OutputBuffer output = new OutputBuffer();
+
+        new CopyWriter(columns, parseOptions(options, false), SessionValues.DEFAULT)
+                .writeRow(Batch.fromRows(List.of(DataType.DATE), rows), 0, output);
+
+        assertThat(new String(output.getBytes(), 0, output.getLength(), UTF_8)).isEqualTo("\"infinity\"\n");
     }
 
     private static List<List<Object>> createRows(int rowCount, Random random) {

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -48,8 +49,8 @@ public final class TimeZones {
 
     /** Loaded on first use, because reading the zone database takes tens of milliseconds. */
     private static final class Regions {
-        static final ImmutableMap<String, String> IDS_BY_LOWER_CASE =
-                Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
+        static final ImmutableMap<String, String> IDS_BY_LOWER_CASE = Maps.uniqueIndex(
+                Sets.union(ZoneId.getAvailableZoneIds(), Set.of("EST", "MST", "HST")), Ascii::toLowerCase);
     }
 
     private TimeZones() {}
@@ -88,7 +89,7 @@ public final class TimeZones {
         if (!Regions.IDS_BY_LOWER_CASE.containsKey(lowerCaseName)) {
             return zoneName.replaceFirst("<(.*)>.*|[-+\\d].*", "$1");
         }
-        ZoneId zone = ZoneId.of(zoneName);
+        ZoneId zone = ZoneId.of(zoneName, ZoneId.SHORT_IDS);
         Instant instant = Instant.ofEpochSecond(Math.floorDiv(utcTimestamp, MICROS_PER_SECOND));
         String abbreviation = DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(zone));
         ZoneOffset offset = zone.getRules().getOffset(instant);
@@ -148,7 +149,7 @@ public final class TimeZones {
 
     private static Optional<ZoneId> findRegion(String name) {
         return Optional.ofNullable(Regions.IDS_BY_LOWER_CASE.get(name))
-                .map(id -> ZoneId.of(id).normalized());
+                .map(id -> ZoneId.of(id, ZoneId.SHORT_IDS).normalized());
     }
 
     private static Optional<ZoneId> findPosixZone(String name) {
