@@ -445,6 +445,11 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)
+- [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
+- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
+- [AC1: set_config and pg_terminate_backend did nothing if their result was unused](AC1-unused-call-is-dropped.md)
+- [AC2: nine differences from PostgreSQL were not listed](AC2-unlisted-differences.md)
+- [AC3: each NULL of a text column was copied as a full string](AC3-null-text-is-copied.md)
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

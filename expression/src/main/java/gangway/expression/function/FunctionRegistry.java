@@ -161,6 +161,11 @@ public final class FunctionRegistry {
         });
     }
 
+    /** Returns whether {@code call} itself changes the state of a session or of the cluster. */
+    public static boolean hasSideEffect(Call call) {
+        return FunctionCatalog.getDefinition(call.signature()).hasSideEffect();
+    }
+
     /** Returns whether {@code call} is NULL whenever one of its arguments is. */
     public static boolean isStrict(Call call) {
         return FunctionCatalog.getDefinition(call.signature()).isStrict();

@@ -49,6 +49,7 @@ public final class FunctionDefinition {
     private boolean isStrict = true;
     private boolean returnsSet;
     private boolean readsCatalog;
+    private boolean hasSideEffect;
 
     /** {@code function} is null if the function is unboxed, or if every call is rewritten to other functions. */
     FunctionDefinition(FunctionSignature signature, @Nullable RowFunction function) {
@@ -74,6 +75,10 @@ public final class FunctionDefinition {
 
     public boolean returnsSet() {
         return returnsSet;
+    }
+
+    public boolean hasSideEffect() {
+        return hasSideEffect;
     }
 
     public boolean readsCatalog() {
@@ -179,6 +184,10 @@ public final class FunctionDefinition {
     FunctionDefinition setVolatility(Volatility newVolatility) {
         volatility = newVolatility;
         return this;
+    }
+
+    void setHasSideEffect() {
+        hasSideEffect = true;
     }
 
     void setReadsCatalog() {

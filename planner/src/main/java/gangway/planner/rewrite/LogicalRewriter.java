@@ -43,9 +43,15 @@ public final class LogicalRewriter {
         }
     }
 
+    private static QueryNode pruneColumns(QueryNode tree, BitSet outputIds) {
+        QueryNode pruned = ColumnPruner.pruneColumns(tree, outputIds);
+        SideEffects.requireCallsKept(tree, pruned);
+        return pruned;
+    }
+
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {
-        QueryNode pruned = ColumnPruner.pruneColumns(
-                SubqueryMerger.mergeSubqueries(sharedQueries.replaceReferences(tree)), outputIds);
+        QueryNode pruned =
+                pruneColumns(SubqueryMerger.mergeSubqueries(sharedQueries.replaceReferences(tree)), outputIds);
         if (hasBarrier) {
             // Inlining and inference can carry an expression from anywhere in the tree to a barrier.
             QueryNodes.listNodes(pruned).stream()
@@ -65,7 +71,7 @@ public final class LogicalRewriter {
         }
         node = DisjunctiveJoins.addHashKeys(
                 RowLists.convertToJoins(LimitPushdown.pushLimits(node), allocator), allocator);
-        node = ColumnPruner.pruneColumns(node, outputIds);
+        node = pruneColumns(node, outputIds);
         sharedQueries.recordReads(node);
         return node;
     }

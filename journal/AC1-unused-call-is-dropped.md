@@ -1,0 +1,32 @@
+# AC1: set_config and pg_terminate_backend did nothing if their result was unused
+
+## Found by
+
+The independent test of plain SQL use.
+
+## Symptom
+
+`SELECT 1 FROM set_config('app.period', '02', false)` succeeded and set nothing, so a later `DELETE` by that setting removed other
+rows. Also, `current_setting` did not see an earlier `set_config` of its own statement.
+
+## Cause
+
+`ColumnPruner` removes every unused column. `current_setting` is stable, and so was folded before execution.
+
+## Fix
+
+If pruning removes a call with a side effect, the statement fails with 0A000 before anything runs. In a statement that calls
+`set_config`, the planner replaces `current_setting` by a volatile form.
+
+Running the unused call was not built. The physical planner prunes as well, and a filter that stayed above the call, where
+PostgreSQL moves it below, would terminate sessions that the statement does not select.
+
+An unused `pg_sleep` is still dropped, and a query of several rows evaluates one column at a time. The manual lists both.
+
+## Test
+
+`side_effects.slt`.
+
+## Cost
+
+Statements that silently skipped the call now fail.
