@@ -16,7 +16,6 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +32,6 @@ final class Connection implements FrameDecoder.Sink {
     /** The first wide shuffle starts hundreds of handshakes on each node, which together take many seconds of CPU. */
     static final int TLS_HANDSHAKE_TIMEOUT_FACTOR = 9;
 
-    private static final int KEEPALIVE_IDLE_SECONDS = 60;
-    private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
     private static final int COALESCING_LIMIT_BYTES = 32 << 10;
     private static final long QUEUE_LIMIT_BYTES = 4L * Frame.MAX_PAYLOAD_BYTES;
 
@@ -81,9 +78,6 @@ final class Connection implements FrameDecoder.Sink {
                 channel.configureBlocking(false);
                 key = loop.registerChannel(channel, this);
                 channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-                channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-                channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-                channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
                 if (isClosed) {
                     channel.close();
                 } else {
@@ -175,6 +169,7 @@ final class Connection implements FrameDecoder.Sink {
         }
         Handshake handshake = Handshake.decode(payload);
         peerHandshake = handshake;
+        KeepAlive.AFTER_HANDSHAKE.configureSocket((SocketChannel) requireNonNull(key).channel());
         if (peer == null) {
             peer = handshake.address();
             transport.registerInbound(handshake, this);

@@ -159,6 +159,7 @@ public final class Transport implements AutoCloseable {
                             .connect(new InetSocketAddress(InetAddress.getByName(peer.host()), peer.port()), (int)
                                     config.livenessTimeout().toMillis());
                 }
+                KeepAlive.DURING_HANDSHAKE.configureSocket(socket);
                 SSLContext context = config.sslContext();
                 if (context != null) {
                     connection.markTlsHandshakeStarted();

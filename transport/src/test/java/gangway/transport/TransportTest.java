@@ -9,12 +9,18 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +38,12 @@ final class TransportTest {
         final NodeAddress address;
 
         Node(int port, Duration livenessTimeout) throws IOException {
+            this(port, livenessTimeout, null);
+        }
+
+        Node(int port, Duration livenessTimeout, SSLContext sslContext) throws IOException {
             transport = new Transport(
-                    new TransportConfig(toSocketAddress(port), "127.0.0.1", 2, livenessTimeout, null), this);
+                    new TransportConfig(toSocketAddress(port), "127.0.0.1", 2, livenessTimeout, sslContext), this);
             transport.startAccepting();
             address = transport.getLocalAddress();
         }
@@ -152,6 +162,51 @@ final class TransportTest {
             assertThat(node.lostPeers.take()).isEqualTo(restartedPeer.address);
             node.transport.sendFrame(restartedPeer.address, SMALL_FRAME);
             assertThat(restartedPeer.payloads.take().get()).isEqualTo((byte) 7);
+        }
+    }
+
+    /** Discarding a socket without an RST needs privileges, so this checks the kernel timer that detects it. */
+    @Test
+    void schedulesKeepAliveProbeDuringTlsHandshake() throws Exception {
+        try (Node sender = new Node(0, LONG_TIMEOUT, SSLContext.getDefault());
+                ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress peer = new NodeAddress("127.0.0.1", server.getLocalPort());
+            sender.transport.sendFrame(peer, SMALL_FRAME);
+            try (Socket socket = server.accept()) {
+                assertThat(socket.getInputStream().read()).isNotNegative();
+
+                assertThat(awaitKeepAliveDelay(socket)).isLessThanOrEqualTo(Duration.ofSeconds(2));
+                assertThat(sender.transport.isInTlsHandshake(peer)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void lengthensKeepAliveDelayAfterHandshake() throws Exception {
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            Handshake handshake = new Handshake(new NodeAddress("127.0.0.1", socket.socket().getLocalPort()), 1, 0);
+            socket.write(handshake.toFrame().listParts().getFirst());
+            socket.write(SMALL_FRAME.listParts().getFirst());
+            node.payloads.take();
+
+            assertThat(awaitKeepAliveDelay(socket.socket())).isGreaterThan(Duration.ofSeconds(2));
+        }
+    }
+
+    /** Waits until the remote end of the loopback {@code socket} has a keep-alive timer, and returns its remaining time. */
+    private static Duration awaitKeepAliveDelay(Socket socket) throws IOException, InterruptedException {
+        // The columns are the local and remote address, the state, the queues, and the timer's kind and centiseconds.
+        Pattern row = Pattern.compile(
+                ":%04X \\w+:%04X 01 \\S+ 02:(\\w+)".formatted(socket.getPort(), socket.getLocalPort()));
+        while (true) {
+            for (Path table : List.of(Path.of("/proc/net/tcp6"), Path.of("/proc/net/tcp"))) {
+                Matcher matcher = row.matcher(Files.exists(table) ? Files.readString(table) : "");
+                if (matcher.find()) {
+                    return Duration.ofMillis(10 * Long.parseLong(matcher.group(1), 16));
+                }
+            }
+            Thread.sleep(50);
         }
     }
 
