@@ -169,7 +169,8 @@ final class Connection implements FrameDecoder.Sink {
         }
         Handshake handshake = Handshake.decode(payload);
         peerHandshake = handshake;
-        KeepAlive.AFTER_HANDSHAKE.configureSocket((SocketChannel) requireNonNull(key).channel());
+        KeepAlive.AFTER_HANDSHAKE.configureSocket(
+                (SocketChannel) requireNonNull(key).channel());
         if (peer == null) {
             peer = handshake.address();
             transport.registerInbound(handshake, this);

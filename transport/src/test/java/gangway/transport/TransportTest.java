@@ -185,7 +185,8 @@ final class TransportTest {
     void lengthensKeepAliveDelayAfterHandshake() throws Exception {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {
-            Handshake handshake = new Handshake(new NodeAddress("127.0.0.1", socket.socket().getLocalPort()), 1, 0);
+            Handshake handshake =
+                    new Handshake(new NodeAddress("127.0.0.1", socket.socket().getLocalPort()), 1, 0);
             socket.write(handshake.toFrame().listParts().getFirst());
             socket.write(SMALL_FRAME.listParts().getFirst());
             node.payloads.take();
@@ -197,8 +198,8 @@ final class TransportTest {
     /** Waits until the remote end of the loopback {@code socket} has a keep-alive timer, and returns its remaining time. */
     private static Duration awaitKeepAliveDelay(Socket socket) throws IOException, InterruptedException {
         // The columns are the local and remote address, the state, the queues, and the timer's kind and centiseconds.
-        Pattern row = Pattern.compile(
-                ":%04X \\w+:%04X 01 \\S+ 02:(\\w+)".formatted(socket.getPort(), socket.getLocalPort()));
+        Pattern row =
+                Pattern.compile(":%04X \\w+:%04X 01 \\S+ 02:(\\w+)".formatted(socket.getPort(), socket.getLocalPort()));
         while (true) {
             for (Path table : List.of(Path.of("/proc/net/tcp6"), Path.of("/proc/net/tcp"))) {
                 Matcher matcher = row.matcher(Files.exists(table) ? Files.readString(table) : "");

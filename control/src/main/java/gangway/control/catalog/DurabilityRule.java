@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.BitSet;
@@ -33,13 +34,30 @@ public final class DurabilityRule {
     /** Returns whether the live workers are enough for a write to every shard of {@code table}. */
     public static boolean isWritable(Catalog catalog, Table table) {
         DurabilityRule rule = new DurabilityRule(table, Long.MAX_VALUE, catalog.workers());
-        Set<Integer> deadWorkers = catalog.workers().stream()
-                .filter(worker -> !worker.isAlive())
-                .map(Worker::index)
-                .collect(Collectors.toSet());
+        Set<Integer> deadWorkers = findDeadWorkers(catalog.workers());
         List<ShardPlacement> placements = catalog.getPlacement(table);
         return IntStream.range(0, placements.size())
                 .allMatch(shard -> rule.findViolation(shard, placements.get(shard), deadWorkers) == null);
+    }
+
+    /** Returns the live replicas of {@code shard} without which the other live ones are not enough for a write. */
+    public static int[] findRequiredWorkers(Catalog catalog, Table table, int shard) {
+        DurabilityRule rule = new DurabilityRule(table, Long.MAX_VALUE, catalog.workers());
+        ShardPlacement placement = catalog.getPlacement(table).get(shard);
+        List<Worker> replicas = rule.listWorkers(placement.assignments());
+        Set<Integer> deadWorkers = findDeadWorkers(replicas);
+        return replicas.stream()
+                .filter(Worker::isAlive)
+                .mapToInt(Worker::index)
+                .filter(index -> rule.findViolation(shard, placement, Sets.union(deadWorkers, Set.of(index))) != null)
+                .toArray();
+    }
+
+    private static Set<Integer> findDeadWorkers(List<Worker> workers) {
+        return workers.stream()
+                .filter(worker -> !worker.isAlive())
+                .map(Worker::index)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the workers of {@code placement} that lack {@code file}, including those assigned since its write began. */

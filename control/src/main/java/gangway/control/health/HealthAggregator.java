@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -89,11 +90,14 @@ public final class HealthAggregator {
         Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, workers);
         return new ClusterHealth(
                 wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
-                Set.copyOf(Maps.filterValues(
-                                evidenceByReporter,
-                                evidence -> evidence.report().isStopping())
-                        .keySet()),
-                slowWorkers.size() <= maxCount ? slowWorkers : Set.of());
+                findReporters(HealthReport::isStopping),
+                slowWorkers.size() <= maxCount ? slowWorkers : Set.of(),
+                findReporters(HealthReport::isDiskStalled));
+    }
+
+    private Set<Integer> findReporters(Predicate<HealthReport> predicate) {
+        return Set.copyOf(Maps.filterValues(evidenceByReporter, evidence -> predicate.test(evidence.report()))
+                .keySet());
     }
 
     private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, long nowMillis) {

@@ -65,7 +65,7 @@ public final class WorkerHealth {
         Set<Integer> workerIndexes = Set.copyOf(Sets.union(slowLinks, stragglerDetector.findStragglers(nowMillis)));
         slowWorkers =
                 workerIndexes.size() <= HealthAggregator.getMaxAvoidedCount(workerCount) ? workerIndexes : Set.of();
-        return new HealthReport(HealthReport.COORDINATOR, unreachableWorkers, slowWorkers, false);
+        return new HealthReport(HealthReport.COORDINATOR, unreachableWorkers, slowWorkers, false, false);
     }
 
     /** Sets the links that have been broken for so long that this coordinator needs no verdict on them. */
@@ -77,11 +77,16 @@ public final class WorkerHealth {
         return Sets.union(brokenLinks, clusterHealth.unreachableWorkers());
     }
 
+    public Set<Integer> getStalledWorkers() {
+        return clusterHealth.stalledWorkers();
+    }
+
     /** Returns the workers on which an attempt would probably fail. */
     public Set<Integer> getSuspectedWorkers() {
         Set<Integer> workerIndexes = new HashSet<>(suspicionExpiriesByWorker.keySet());
         workerIndexes.addAll(getUnreachableWorkers());
         workerIndexes.addAll(clusterHealth.stoppingWorkers());
+        workerIndexes.addAll(getStalledWorkers());
         return workerIndexes;
     }
 

@@ -7,7 +7,12 @@ import java.util.Set;
  *
  * @param unreachableWorkers workers that some other nodes can't reach
  * @param stoppingWorkers workers that finish their queries before a planned exit
+ * @param stalledWorkers workers whose disks complete no sync
  */
-public record ClusterHealth(Set<Integer> unreachableWorkers, Set<Integer> stoppingWorkers, Set<Integer> slowWorkers) {
-    public static final ClusterHealth HEALTHY = new ClusterHealth(Set.of(), Set.of(), Set.of());
+public record ClusterHealth(
+        Set<Integer> unreachableWorkers,
+        Set<Integer> stoppingWorkers,
+        Set<Integer> slowWorkers,
+        Set<Integer> stalledWorkers) {
+    public static final ClusterHealth HEALTHY = new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of());
 }

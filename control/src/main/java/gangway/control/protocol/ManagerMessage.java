@@ -82,7 +82,11 @@ public sealed interface ManagerMessage
      * @param unreachableWorkers the address that the sender has probed in vain, by worker index
      */
     record HealthReport(
-            int workerIndex, Map<Integer, String> unreachableWorkers, Set<Integer> slowWorkers, boolean isStopping)
+            int workerIndex,
+            Map<Integer, String> unreachableWorkers,
+            Set<Integer> slowWorkers,
+            boolean isStopping,
+            boolean isDiskStalled)
             implements ManagerMessage {
         public static final int COORDINATOR = -1;
 
@@ -95,7 +99,7 @@ public sealed interface ManagerMessage
         }
 
         public boolean hasEvidence() {
-            return isStopping || !unreachableWorkers.isEmpty() || !slowWorkers.isEmpty();
+            return isStopping || isDiskStalled || !unreachableWorkers.isEmpty() || !slowWorkers.isEmpty();
         }
     }
 }

@@ -59,6 +59,15 @@ final class PlanSelector {
                 && 5 * countMaxShards(candidate) <= 4 * countMaxShards(running);
     }
 
+    /** Returns whether {@code running} has a writer whose disk is stalled, and a new plan would have none. */
+    boolean canReplaceStalledWriters(DistributedPlan running, Catalog catalog) {
+        return hasStalledWriter(running) && !hasStalledWriter(callPlanner(catalog));
+    }
+
+    private boolean hasStalledWriter(DistributedPlan candidate) {
+        return health.getStalledWorkers().stream().anyMatch(candidate.writtenShardsByWorker()::containsKey);
+    }
+
     private static int countMaxShards(DistributedPlan plan) {
         return plan.tasks().stream()
                 .flatMap(task -> task.scans().stream())

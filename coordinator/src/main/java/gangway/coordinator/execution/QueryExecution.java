@@ -55,6 +55,12 @@ final class QueryExecution implements Attempt.Listener {
 
     private static final SqlError MINIMAL_VECTOR_TIMEOUT =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement is too slow on its minimal vector");
+    private static final SqlError WRITER_STALLED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the disk of a writer is stalled");
+    private static final long STALL_CHECK_INTERVAL_MILLIS = 2_000;
+
+    /** A write is repeated once a writer has been stalled for one of this many parts of the attempt's time. */
+    private static final int ATTEMPT_TO_STALL_RATIO = 4;
 
     /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
     private static final long RETRY_DELAY_MILLIS = 2_000;
@@ -98,6 +104,8 @@ final class QueryExecution implements Attempt.Listener {
 
     private @Nullable Future<?> timeout;
     private @Nullable Future<?> minimalVectorTimeout;
+    private @Nullable Future<?> stallCheck;
+    private boolean hasReplacedStalledWriters;
     private @Nullable Thread joinThread;
     private long joinedTicketId;
 
@@ -433,6 +441,9 @@ final class QueryExecution implements Attempt.Listener {
             if (!specification.isCompaction()) {
                 StorageLimitMonitor.watchAttempt(next, services);
             }
+            if (plan.findWrite() != null && !hasReplacedStalledWriters) {
+                scheduleStallCheck(next, 0, 0);
+            }
             if (plans.sharesThreads()) {
                 minimalVectorTimeout = scheduleEvent(
                         catalog.getTeamSettings(grant.team()).maxRunTimeMillis() / 2, () -> stopMinimalAttempt(grant));
@@ -455,6 +466,31 @@ final class QueryExecution implements Attempt.Listener {
                     error.state() == SqlState.IO_ERROR || (plans != null && needsNewAnalysis(error))
                             ? retries.createRetry(null, error)
                             : new Outcome.Failed(error));
+        }
+    }
+
+    /** Replicas copy a large segment from its writer's disk, so only another writer helps. A statement gets one such retry. */
+    private void scheduleStallCheck(Attempt running, int checkCount, int stalledCheckCount) {
+        stallCheck = scheduleEvent(STALL_CHECK_INTERVAL_MILLIS, () -> {
+            if (!running.equals(attempt)) {
+                return;
+            }
+            boolean isStalled = canReplaceStalledWriters(running);
+            if (isStalled && stalledCheckCount * ATTEMPT_TO_STALL_RATIO > checkCount && retries.tryAbandonAttempt()) {
+                hasReplacedStalledWriters = true;
+                running.fail(FailureCause.fromError(WRITER_STALLED));
+            } else {
+                scheduleStallCheck(running, checkCount + 1, isStalled ? stalledCheckCount + 1 : 0);
+            }
+        });
+    }
+
+    private boolean canReplaceStalledWriters(Attempt running) {
+        try {
+            return requireNonNull(plans).canReplaceStalledWriters(running.getPlan(), running.getCatalog());
+        } catch (SqlException _) {
+            // No other plan exists, for example within a lowered thread limit.
+            return false;
         }
     }
 
@@ -546,6 +582,9 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private void finishAttempt(Attempt ended, Attempt.Result result) {
+        if (stallCheck != null) {
+            stallCheck.cancel(false);
+        }
         if (minimalVectorTimeout != null) {
             minimalVectorTimeout.cancel(false);
         }

@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.DurabilityRule;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.Grant;
@@ -217,14 +218,17 @@ final class StartMessages {
      * Returns the live replicas of each shard of {@code writer}. It includes those that are not in sync, so that they
      * do not fall further behind while they are repaired.
      */
-    private Map<Integer, int[]> listReplicas(long tableId, int writer) {
-        List<ShardPlacement> shards = catalog.getPlacement(catalog.getTable(tableId));
+    private Map<Integer, TaskAssignment.Replicas> listReplicas(long tableId, int writer) {
+        Table table = catalog.getTable(tableId);
+        List<ShardPlacement> shards = catalog.getPlacement(table);
         return Maps.toMap(
                 Ints.asList(requireNonNull(plan.writtenShardsByWorker().get(writer))),
-                shard -> shards.get(shard).assignments().stream()
-                        .mapToInt(Assignment::workerIndex)
-                        .filter(index -> catalog.getWorker(index).isAlive())
-                        .toArray());
+                shard -> new TaskAssignment.Replicas(
+                        shards.get(shard).assignments().stream()
+                                .mapToInt(Assignment::workerIndex)
+                                .filter(index -> catalog.getWorker(index).isAlive())
+                                .toArray(),
+                        DurabilityRule.findRequiredWorkers(catalog, table, shard)));
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(
@@ -236,7 +240,7 @@ final class StartMessages {
                     peerGroups.add(exchange.peerIndexes());
                 }
             }
-            peerGroups.addAll(task.replicasByShard().values());
+            task.replicasByShard().values().forEach(replicas -> peerGroups.add(replicas.workers()));
         }
         Map<Integer, NodeAddress> addresses = new HashMap<>();
         for (int[] peerIndexes : peerGroups) {

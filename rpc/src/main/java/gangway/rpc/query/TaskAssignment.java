@@ -18,8 +18,15 @@ public record TaskAssignment(
         Exchange output,
         Partitioning partitioning,
         List<ShardScan> scans,
-        Map<Integer, int[]> replicasByShard,
+        Map<Integer, Replicas> replicasByShard,
         boolean isCompaction) {
+
+    /**
+     * The live replicas of one shard.
+     *
+     * @param requiredWorkers those without which the write cannot commit, even if all others store it
+     */
+    public record Replicas(int[] workers, int[] requiredWorkers) {}
 
     /**
      * The task's streams in one exchange.

@@ -22,6 +22,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WorkerStatus;
 import gangway.rpc.stream.StreamMessage;
 import gangway.transport.NodeAddress;
+import gangway.worker.replica.DiskStallDetector;
 import gangway.worker.task.TaskServices;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,9 +37,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Routes messages to the worker's queries, and performs the effects of its {@link WorkerController}. Thread-safe. */
 public final class QueryRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryRegistry.class);
     private static final FailureCause CANCELED =
             FailureCause.fromError(new SqlError(SqlState.QUERY_CANCELED, "the coordinator canceled the query"));
 
@@ -62,6 +66,7 @@ public final class QueryRegistry {
     private final AtomicLong startCount = new AtomicLong();
     private volatile long lastActivityMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
+    private volatile boolean isDiskStalled;
     private volatile Map<Integer, String> brokenLinks = Map.of();
 
     /** Confined to the timer. */
@@ -120,6 +125,13 @@ public final class QueryRegistry {
         }
         keepAlives.forEach(endpoint::send);
         runStep(this::dropExpiredMessages);
+        boolean wasDiskStalled = isDiskStalled;
+        isDiskStalled = services.transfer().getStallDetector().isStalled();
+        if (isDiskStalled && !wasDiskStalled) {
+            LOG.warn(
+                    "The disk has completed no sync for {} s; writes omit this worker where they can",
+                    DiskStallDetector.STALL_THRESHOLD.toSeconds());
+        }
         sendHealthReport();
     }
 
@@ -205,7 +217,8 @@ public final class QueryRegistry {
 
     private void sendHealthReport() {
         if (ownWorkerIndex >= 0) {
-            links.sendReport(new ManagerMessage.HealthReport(ownWorkerIndex, brokenLinks, Set.of(), isStopping));
+            links.sendReport(
+                    new ManagerMessage.HealthReport(ownWorkerIndex, brokenLinks, Set.of(), isStopping, isDiskStalled));
         }
     }
 

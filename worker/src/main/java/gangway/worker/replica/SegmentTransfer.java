@@ -55,6 +55,12 @@ public final class SegmentTransfer implements AutoCloseable {
     /** Tells a source that its copy of a segment failed verification on the receiver. */
     record CheckSegment(SegmentId id) {}
 
+    /** Asks a replica for its {@link DiskStall}. */
+    record GetDiskStall() {}
+
+    /** The value of {@link DiskStallDetector#getStallDuration}. */
+    record DiskStall(long durationMillis) {}
+
     /** The result of one copy. */
     enum CopyResult {
         STORED,
@@ -65,6 +71,7 @@ public final class SegmentTransfer implements AutoCloseable {
     private final RpcEndpoint endpoint;
     private final SegmentStore store;
     private final SegmentLimit limit;
+    private final DiskStallDetector stallDetector = new DiskStallDetector();
 
     /** Platform threads, because an fsync would block a carrier. Unlike {@link #copyThreads}, they wait for no peer. */
     private final ExecutorService diskThreads = createPool("segment-disk-");
@@ -82,8 +89,15 @@ public final class SegmentTransfer implements AutoCloseable {
                 StoreSegments.class,
                 (_, request) ->
                         storeSegments(request.segments(), request.kind()).thenApply(DurableSegments::new));
+        endpoint.onRequest(
+                GetDiskStall.class,
+                (_, _) -> CompletableFuture.completedFuture(
+                        new DiskStall(stallDetector.getStallDuration().toMillis())));
         endpoint.onBlockingRequest(VerifyFiles.class, (_, request) -> findLostFiles(request));
         endpoint.onBlockingRequest(CopySegments.class, (source, request) -> {
+            if (stallDetector.isStalled()) {
+                throw DiskStallDetector.createRefusal();
+            }
             limit.checkCapacity(request.ids().getFirst().tableId(), request.kind());
             return new DurableSegments(copySegments(source, request.ids()));
         });
@@ -93,12 +107,23 @@ public final class SegmentTransfer implements AutoCloseable {
         return limit;
     }
 
+    public DiskStallDetector getStallDetector() {
+        return stallDetector;
+    }
+
+    /** Completes with the stall duration of the disk of {@code replica}, or with zero if it does not answer. */
+    public CompletableFuture<Duration> requestStallDuration(NodeAddress replica, Duration timeout) {
+        return endpoint.request(replica, new GetDiskStall(), DiskStall.class, timeout)
+                .thenApply(stall -> Duration.ofMillis(stall.durationMillis()))
+                .exceptionally(_ -> Duration.ZERO);
+    }
+
     /** Makes {@code file} durable and readable, and closes it. */
     public CompletableFuture<SegmentId> commitSegment(SegmentId id, PendingSegment file) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try (file) {
-                        file.commit();
+                        stallDetector.runDurableWrite(file::commit);
                         return id;
                     } catch (IOException exception) {
                         throw new UnwritableSegmentException(id, exception);
@@ -107,13 +132,19 @@ public final class SegmentTransfer implements AutoCloseable {
                 diskThreads);
     }
 
-    /** Makes {@code segments} of one table durable and readable on this worker, unless its {@link SegmentLimit} refuses them. */
+    /**
+     * Makes {@code segments} of one table durable and readable on this worker, unless its {@link SegmentLimit} refuses them.
+     * A stalled disk refuses them too, because its queue would fill the heap.
+     */
     public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments, WriteKind kind) {
+        if (stallDetector.isStalled()) {
+            return CompletableFuture.failedFuture(DiskStallDetector.createRefusal());
+        }
         return CompletableFuture.supplyAsync(
                 () -> {
                     limit.checkCapacity(segments.getFirst().id().tableId(), kind);
                     try {
-                        store.storeSegments(segments);
+                        stallDetector.runDurableWrite(() -> store.storeSegments(segments));
                         return segments.stream().map(SmallSegment::id).toList();
                     } catch (IOException exception) {
                         throw new UnwritableSegmentException(segments.getFirst().id(), exception);
@@ -124,7 +155,7 @@ public final class SegmentTransfer implements AutoCloseable {
 
     /**
      * Sends {@code segments} to {@code replica}, and completes with those that are durable there, possibly none. It fails only if
-     * the replica's {@link SegmentLimit} refuses them.
+     * the replica's {@link SegmentLimit} or {@link DiskStallDetector} refuses them.
      */
     public CompletableFuture<List<SegmentId>> pushSegments(
             NodeAddress replica, List<SmallSegment> segments, WriteKind kind, Duration silenceTimeout) {
@@ -142,8 +173,9 @@ public final class SegmentTransfer implements AutoCloseable {
         CompletableFuture<DurableSegments> reply =
                 LongRequests.sendRequest(endpoint, replica, request, DurableSegments.class, silenceTimeout);
         return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
-            // If the write committed without this replica, repair would bring it the same segments.
-            if (SegmentLimit.isRefusal(failure)) {
+            // The writer repeats a refused copy. If it committed without a full replica, repair would bring that the
+            // same segments.
+            if (SegmentLimit.isRefusal(failure) || DiskStallDetector.isRefusal(failure)) {
                 throw new CompletionException(Throwables.getRootCause(failure));
             }
             LOG.warn("Could not replicate segments to {}: {}", replica, failure.toString());
@@ -164,10 +196,11 @@ public final class SegmentTransfer implements AutoCloseable {
                 if (bytes.length == CHUNK_BYTES) {
                     nextChunk = new ReadChunk(fileId, offset).sendRequest(endpoint, source);
                 }
-                file.appendBytes(bytes);
+                byte[] chunkBytes = bytes;
+                stallDetector.runBufferedWrite(() -> file.appendBytes(chunkBytes));
                 throttle.accept(bytes.length);
             } while (bytes.length == CHUNK_BYTES);
-            file.commit();
+            stallDetector.runDurableWrite(file::commit);
             return CopyResult.STORED;
         } catch (IOException exception) {
             LOG.warn("Could not store {}: {}", id, exception.toString());
@@ -191,9 +224,23 @@ public final class SegmentTransfer implements AutoCloseable {
     /** Submits one file at a time, so that a large transaction does not occupy the disk threads. */
     private VerifyFiles.LostFiles findLostFiles(VerifyFiles request) {
         return new VerifyFiles.LostFiles(request.files().stream()
-                .filter(file -> !CompletableFuture.supplyAsync(() -> isIntact(file), diskThreads)
-                        .join())
+                .filter(file -> !awaitVerification(file))
                 .toList());
+    }
+
+    /** Returns false if {@code file} is known to be lost. As on a silent worker, a file on a stalled disk counts as synced. */
+    private boolean awaitVerification(FileId file) {
+        CompletableFuture<Boolean> verification = null;
+        while (!stallDetector.isStalled()) {
+            if (verification == null) {
+                verification = CompletableFuture.supplyAsync(() -> isIntact(file), diskThreads);
+            }
+            verification.copy().completeOnTimeout(true, 1, TimeUnit.SECONDS).join();
+            if (verification.isDone()) {
+                return verification.join();
+            }
+        }
+        return true;
     }
 
     private boolean isIntact(FileId file) {

@@ -4,23 +4,32 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
+import gangway.rpc.query.TaskAssignment;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SmallSegment;
 import gangway.transport.NodeAddress;
+import gangway.worker.replica.DiskStallDetector;
 import gangway.worker.replica.SegmentLimit;
 import gangway.worker.replica.SegmentTransfer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -38,10 +47,16 @@ final class SegmentReplicator {
 
     private static final Duration CAPACITY_RETRY_INTERVAL = Duration.ofMillis(200);
 
+    private static final Duration COPY_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration STALL_RETRY_INTERVAL = Duration.ofMillis(50);
+
+    /** A replica is omitted only if its stall is this many times as long as the other copies took, so not if all disks are slow. */
+    private static final int MIN_STALL_TO_COPY_RATIO = 4;
+
     private final DriverThread driver;
     private final QueryContext query;
     private final SegmentTransfer transfer;
-    private final Map<Integer, int[]> replicasByShard;
+    private final Map<Integer, TaskAssignment.Replicas> replicasByShard;
     private final SegmentLimit.WriteKind kind;
     private final List<SmallSegment> batch = new ArrayList<>();
     private final List<CompletableFuture<SegmentId>> fileCommits = new ArrayList<>();
@@ -52,7 +67,7 @@ final class SegmentReplicator {
             DriverThread driver,
             QueryContext query,
             SegmentTransfer transfer,
-            Map<Integer, int[]> replicasByShard,
+            Map<Integer, TaskAssignment.Replicas> replicasByShard,
             SegmentLimit.WriteKind kind) {
         this.driver = driver;
         this.query = query;
@@ -108,17 +123,89 @@ final class SegmentReplicator {
             Function<List<T>, CompletableFuture<List<SegmentId>>> storeLocally,
             BiFunction<NodeAddress, List<T>, CompletableFuture<List<SegmentId>>> storeRemotely) {
         Map<Integer, List<T>> segmentsByReplica = groupByReplica(segments, getId);
-        IntFunction<CompletableFuture<List<SegmentId>>> startCopy = replica -> {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        AtomicLong copyNanos = new AtomicLong();
+        Map<Integer, CompletableFuture<List<SegmentId>>> pendingCopies = new TreeMap<>();
+        Consumer<Integer> startCopy = replica -> {
             List<T> replicaSegments = requireNonNull(segmentsByReplica.get(replica));
-            return replica == query.getGrant().workerIndex()
-                    ? storeLocally.apply(replicaSegments)
-                    : storeRemotely.apply(query.getAddress(replica), replicaSegments);
+            CompletableFuture<List<SegmentId>> copy =
+                    replica == query.getGrant().workerIndex()
+                            ? storeLocally.apply(replicaSegments)
+                            : storeRemotely.apply(query.getAddress(replica), replicaSegments);
+            pendingCopies.put(replica, copy.thenApply(ids -> {
+                copyNanos.accumulateAndGet(stopwatch.elapsed().toNanos(), Math::max);
+                return ids;
+            }));
         };
-        Maps.toMap(segmentsByReplica.keySet(), startCopy::apply).forEach((replica, firstCopy) -> {
-            List<SegmentId> ids = retryWhileRefused(
-                    attemptIndex -> driver.awaitFuture(attemptIndex == 0 ? firstCopy : startCopy.apply(replica)));
-            ids.forEach(id -> durableWorkers.put(id, replica));
-        });
+        segmentsByReplica.keySet().forEach(startCopy);
+        while (!pendingCopies.isEmpty()) {
+            for (int replica : List.copyOf(pendingCopies.keySet())) {
+                Optional<List<SegmentId>> ids = retryWhileRefused(attemptIndex -> {
+                    if (attemptIndex > 0) {
+                        startCopy.accept(replica);
+                    }
+                    return pollCopy(requireNonNull(pendingCopies.get(replica)), replica);
+                });
+                if (ids.isPresent()) {
+                    ids.get().forEach(id -> durableWorkers.put(id, replica));
+                    pendingCopies.remove(replica);
+                } else if (canOmitReplica(
+                        replica,
+                        Lists.transform(requireNonNull(segmentsByReplica.get(replica)), getId::apply),
+                        Duration.ofNanos(copyNanos.get()))) {
+                    pendingCopies.remove(replica);
+                } else {
+                    driver.sleep(STALL_RETRY_INTERVAL.toNanos());
+                    if (isRefusedByStall(requireNonNull(pendingCopies.get(replica)))
+                            && driver.awaitFuture(requestStallDuration(replica))
+                                            .compareTo(DiskStallDetector.STALL_THRESHOLD)
+                                    < 0) {
+                        startCopy.accept(replica);
+                    }
+                }
+            }
+        }
+    }
+
+    private boolean canOmitReplica(int replica, List<SegmentId> ids, Duration copyDuration) {
+        Duration minStallDuration =
+                Comparators.max(DiskStallDetector.STALL_THRESHOLD, copyDuration.multipliedBy(MIN_STALL_TO_COPY_RATIO));
+        return ids.stream().allMatch(id -> isDurableWithout(id, replica))
+                && driver.awaitFuture(requestStallDuration(replica)).compareTo(minStallDuration) >= 0;
+    }
+
+    /** Returns the result of {@code copy}, or nothing as soon as the disk of {@code replica} is stalled. */
+    private Optional<List<SegmentId>> pollCopy(CompletableFuture<List<SegmentId>> copy, int replica) {
+        CompletableFuture<Duration> completion = copy.handle((_, _) -> Duration.ZERO);
+        while (!copy.isDone()) {
+            driver.awaitFuture(completion
+                    .copy()
+                    .completeOnTimeout(Duration.ZERO, COPY_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+            if (!copy.isDone()) {
+                Duration stallDuration = driver.awaitFuture(
+                        requestStallDuration(replica).applyToEither(completion, Function.identity()));
+                if (stallDuration.compareTo(DiskStallDetector.STALL_THRESHOLD) >= 0) {
+                    return Optional.empty();
+                }
+            }
+        }
+        return isRefusedByStall(copy) ? Optional.empty() : Optional.of(copy.join());
+    }
+
+    private static boolean isRefusedByStall(CompletableFuture<?> copy) {
+        return copy.isCompletedExceptionally() && DiskStallDetector.isRefusal(copy.exceptionNow());
+    }
+
+    private CompletableFuture<Duration> requestStallDuration(int replica) {
+        return replica == query.getGrant().workerIndex()
+                ? CompletableFuture.completedFuture(transfer.getStallDetector().getStallDuration())
+                : transfer.requestStallDuration(query.getAddress(replica), query.getSilenceTimeout());
+    }
+
+    private boolean isDurableWithout(SegmentId id, int replica) {
+        return !Ints.contains(requireNonNull(replicasByShard.get(id.shard())).requiredWorkers(), replica)
+                && Arrays.stream(getReplicas(id))
+                        .allMatch(worker -> worker == replica || durableWorkers.containsEntry(id, worker));
     }
 
     /** Calls {@code attempt} with 0, 1 and so on while a {@link SegmentLimit} refuses it, up to {@link #CAPACITY_TIMEOUT}. */
@@ -149,6 +236,6 @@ final class SegmentReplicator {
     }
 
     private int[] getReplicas(SegmentId id) {
-        return requireNonNull(replicasByShard.get(id.shard()));
+        return requireNonNull(replicasByShard.get(id.shard())).workers();
     }
 }

@@ -121,7 +121,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     }
 
     /** Waits until each segment is durable on each replica that is able to store it. */
-    TaskReport.Write finishWrite(DriverThread driver, Map<Integer, int[]> replicasByShard) {
+    TaskReport.Write finishWrite(DriverThread driver, Map<Integer, TaskAssignment.Replicas> replicasByShard) {
         SegmentReplicator replicator =
                 new SegmentReplicator(driver, query, services.transfer(), replicasByShard, getWriteKind());
         for (ShardWriter writer : writersByShard.values()) {
