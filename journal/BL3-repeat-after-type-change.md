@@ -1,4 +1,4 @@
-# BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column
+# BL3: an exact repeat gets 23505 if its original has changed the type of a parameter's column (open)
 
 ## Found by
 
@@ -14,8 +14,8 @@ The repeat took its original's parameter types only if its own analysis failed. 
 
 ## Fix
 
-In a transaction that already has its id, a repeat's write takes the recorded types. A statement that is prepared while the id is pending does not, because
-the lookup would use the id up. If another session has changed the type since, that repeat gets 23505 and changes nothing.
+Open. Giving each write of a repeat the recorded types fixed the case, but caused [CC3](CC3-types-of-a-repeat-outlive-it.md), and was undone:
+the prepared statement outlives the repeat. The 23505 says correctly that the id has committed, and changes nothing.
 
 Two related leads are no bugs. `ANALYZE` of a view uses up an id, as `DROP TABLE IF EXISTS` of a missing table does: if that depended on the effect, a
 retry could give the id to another statement than its original did. The manual's "statements that change nothing" misdescribed this. And the repeat of a
@@ -23,8 +23,8 @@ commit of 0.2.0 gets 23505, as the changelog says, because that release recorded
 
 ## Test
 
-`RequestIdTest.repeatKeepsTheParameterTypeOfAColumnThatItsOriginalChanged` failed without the fix. A first version with `numeric` did not.
+`RequestIdTest.repeatKeepsTheParameterTypeOfAColumnThatItsOriginalChanged` is expected to fail. A first version with `numeric` did not.
 
 ## Cost
 
-None. The lookup of the id moves from the execution of the first such write to its preparation.
+None.

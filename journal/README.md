@@ -122,6 +122,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
+- [AC1: set_config and pg_terminate_backend did nothing if their result was unused](AC1-unused-call-is-dropped.md)
+- [AC2: nine differences from PostgreSQL were not listed](AC2-unlisted-differences.md)
+- [AC3: each NULL of a text column was copied as a full string](AC3-null-text-is-copied.md)
 - [AH1: queued HTTP writes failed while the workers of a cluster started](AH1-queued-writes-fail-while-workers-start.md)
 - [AH4: a stalled HTTPS download kept a coordinator from stopping](AH4-stalled-download-blocks-stop.md)
 - [AH5: one team's stalled HTTPS download blocked the port for all teams](AH5-stalled-download-blocks-port.md)
@@ -140,7 +143,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BD1: DROP NODE of a move's dead destination also removed its source](BD1-drop-of-a-destination-ends-the-move.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
-- [BL3: an exact repeat got 23505 if its original had changed the type of a parameter's column](BL3-repeat-after-type-change.md)
+- [BL3: an exact repeat gets 23505 if its original has changed the type of a parameter's column (open)](BL3-repeat-after-type-change.md)
 - [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
 - [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
 - [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
@@ -160,6 +163,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [CB1: while most workers were down, an HTTP write blocked its team's reads](CB1-waiting-write-blocks-reads.md)
 - [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
+- [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
+- [CC4: an empty PyArrow file to which fastparquet had appended was refused](CC4-append-to-an-empty-file.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)
@@ -448,11 +453,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF3: under heavy compaction, a drain to one worker stalled and filled its heap](ZF3-verification-behind-deletions.md)
 - [ZF4: ANALYZE gave 42703 beside a replaced table or a renamed column](ZF4-analyze-of-a-replaced-table.md)
 - [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)
-- [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
-- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
-- [AC1: set_config and pg_terminate_backend did nothing if their result was unused](AC1-unused-call-is-dropped.md)
-- [AC2: nine differences from PostgreSQL were not listed](AC2-unlisted-differences.md)
-- [AC3: each NULL of a text column was copied as a full string](AC3-null-text-is-copied.md)
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

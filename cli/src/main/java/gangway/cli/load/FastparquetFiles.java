@@ -1,5 +1,6 @@
 package gangway.cli.load;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingOutputStream;
@@ -27,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -60,7 +62,13 @@ final class FastparquetFiles {
     /** Returns whether fastparquet has appended row groups to {@code path}, whose {@code created_by} names another writer. */
     static boolean hasAppendedRowGroups(Path path) throws IOException {
         try (FileChannel input = FileChannel.open(path)) {
-            return findFirstOwnRowGroup(readFooter(input)) > 0;
+            FileMetaData footer = readFooter(input);
+            // Other writers may have that list in every chunk, but PyArrow has no empty one.
+            boolean mayOwnAllGroups = Strings.nullToEmpty(footer.created_by).startsWith("parquet-cpp")
+                    && footer.row_groups.getFirst().columns.stream()
+                            .anyMatch(chunk ->
+                                    chunk.isSetMeta_data() && List.of().equals(chunk.meta_data.key_value_metadata));
+            return findFirstOwnRowGroup(footer) >= (mayOwnAllGroups ? 0 : 1);
         }
     }
 
@@ -128,6 +136,7 @@ final class FastparquetFiles {
     private static void copyFile(FileChannel input, CountingOutputStream output) throws IOException {
         FileMetaData footer = readFooter(input);
         output.write(MAGIC);
+        footer.row_groups.removeIf(rowGroup -> rowGroup.num_rows == 0);
         int firstPaddedIndex = findFirstOwnRowGroup(footer);
         for (int index = 0; index < footer.row_groups.size(); index++) {
             for (ColumnChunk chunk : footer.row_groups.get(index).columns) {

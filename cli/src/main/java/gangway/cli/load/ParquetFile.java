@@ -81,7 +81,7 @@ final class ParquetFile implements SourceFile {
                 }
             }
             boolean hasTwoWriters = !isFromFastparquet
-                    && reader.getFileMetaData().rowGroups().size() > 1
+                    && !reader.getFileMetaData().rowGroups().isEmpty()
                     && FastparquetFiles.hasAppendedRowGroups(path);
             if (hasTwoWriters) {
                 FastparquetFiles.requireAppendableTypes(fileSchema);

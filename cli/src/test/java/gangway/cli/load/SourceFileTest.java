@@ -599,6 +599,13 @@ class SourceFileTest {
                 .isEqualTo("n bigint, name text / 0|a / 0|a");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"no_group", "empty_group"})
+    void readsEmptyPyArrowFileThatFastparquetAppendedTo(String suffix) throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load/fastparquet_appended_" + suffix + ".parquet"), null))
+                .isEqualTo("n bigint, flag boolean / 0|t");
+    }
+
     /** Both writers were given 1.50, and PyArrow reads the second row as 125.90. */
     @Test
     void refusesDecimalsThatFastparquetAppendedToAPyArrowFile() {

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 
 class RequestIdTest extends ClientTestBase {
@@ -331,6 +333,50 @@ class RequestIdTest extends ClientTestBase {
     }
 
     @Test
+    void repeatInfersNoTypeThatAnotherExecutionDeclared() throws SQLException {
+        client.execute("CREATE TABLE mixed (amount numeric)");
+
+        for (int run = 0; run < 2; run++) {
+            client.execute(setId, "BEGIN");
+            try (PreparedStatement insert = client.connection().prepareStatement("INSERT INTO mixed VALUES (?)")) {
+                insert.unwrap(PGStatement.class).setPrepareThreshold(0);
+                insert.setInt(1, 1);
+                insert.execute();
+                insert.setObject(1, "12.50", Types.OTHER);
+                insert.execute();
+            }
+            client.execute("ALTER TABLE mixed RENAME TO renamed_mixed", "COMMIT");
+        }
+
+        otherClient.assertRows("SELECT sum(amount) FROM renamed_mixed", "13.50");
+    }
+
+    @Test
+    void parameterTypesOfARepeatDoNotApplyToALaterTable() throws SQLException {
+        client.execute("CREATE TABLE daily (at date)");
+        String sql = "INSERT INTO daily VALUES (?)";
+        try (PreparedStatement original = client.connection().prepareStatement(sql);
+                PreparedStatement repeat = otherClient.connection().prepareStatement(sql)) {
+            repeat.unwrap(PGStatement.class).setPrepareThreshold(1);
+            for (SqlClient session : List.of(client, otherClient)) {
+                PreparedStatement insert = session.equals(client) ? original : repeat;
+                session.execute(setId, "BEGIN");
+                insert.setObject(1, "2024-01-01", Types.OTHER);
+                insert.execute();
+                session.execute("COMMIT");
+                client.execute("DROP TABLE IF EXISTS daily");
+            }
+            client.execute("CREATE TABLE daily (at timestamp)");
+
+            repeat.setObject(1, "2024-01-02 10:30:00", Types.OTHER);
+            SqlClient.assertSqlState("0A000", repeat::execute);
+        }
+
+        client.assertRows("TABLE daily");
+    }
+
+    @Test
+    @ExpectedToFail("BL3")
     void repeatKeepsTheParameterTypeOfAColumnThatItsOriginalChanged() throws SQLException {
         client.execute("CREATE TABLE converted (day text)");
 

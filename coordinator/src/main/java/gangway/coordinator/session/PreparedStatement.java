@@ -18,22 +18,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param syntax null for a query or write, which only the planner parses, and only when its cache misses
  * @param query the analysis of that query or write, or of the one nested in {@code syntax}
+ * @param declaredTypes the parameter types that the client gave, which {@code parameterTypes} completes
  * @param columns null if the statement returns no rows
  */
 public record PreparedStatement(
         String sql,
         @Nullable Statement syntax,
         @Nullable AnalyzedQuery query,
+        List<DataType> declaredTypes,
         List<DataType> parameterTypes,
         @Nullable List<ResultColumn> columns) {
     /** The error of a statement whose result columns differ from those that its client was given. */
     public static final SqlError RESULT_TYPE_CHANGED =
             new SqlError(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
 
-    static final PreparedStatement EMPTY = new PreparedStatement("", null, null, List.of(), null);
+    static final PreparedStatement EMPTY = new PreparedStatement("", null, null, List.of(), List.of(), null);
 
     PreparedStatement withColumns(@Nullable List<ResultColumn> newColumns) {
-        return new PreparedStatement(sql, syntax, query, parameterTypes, newColumns);
+        return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, newColumns);
     }
 
     AnalyzedQuery requireQuery() {

@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -13,7 +14,6 @@ import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.security.StatementAuditLog;
-import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.sql.syntax.AdministrationStatement;
@@ -57,7 +57,7 @@ final class StatementDispatcher {
     PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
         checkTransactionStatus(statement.syntax());
         try {
-            return transactionControl.retryAsRepeat(() -> analyzeWithOriginalTypes(statement, parameterTypes));
+            return transactionControl.retryAsRepeat(() -> analyzeStatement(statement, parameterTypes));
         } catch (SqlException exception) {
             if (session.getRequestIds().getLatestId().isEmpty()) {
                 throw exception;
@@ -71,28 +71,18 @@ final class StatementDispatcher {
                 throw exception;
             }
             return new PreparedStatement(
-                    statement.sql(), syntax, null, inferFromOriginal(statement.sql(), parameterTypes), null);
+                    statement.sql(),
+                    syntax,
+                    null,
+                    parameterTypes,
+                    inferFromOriginal(statement.sql(), parameterTypes),
+                    null);
         }
-    }
-
-    /** A repeat's write keeps the parameter types of its original, which may have changed the columns that imply them. */
-    private PreparedStatement analyzeWithOriginalTypes(ParsedStatement statement, List<DataType> declaredTypes) {
-        PreparedStatement prepared = analyzeStatement(statement, declaredTypes);
-        RequestIds requestIds = session.getRequestIds();
-        // Preparing a statement must not use up a pending id.
-        boolean hasOriginalTypes = prepared.isWrite()
-                && !prepared.parameterTypes().equals(declaredTypes)
-                && requestIds.hasAttachedIds()
-                && recorder.isRepeat()
-                && requestIds.getOriginalParameterOids(statement.sql()).length > 0;
-        return hasOriginalTypes
-                ? analyzeStatement(statement, inferFromOriginal(statement.sql(), declaredTypes))
-                : prepared;
     }
 
     /** Completes {@code declaredTypes} as the original did, so that equal parameters have equal values and hashes. */
     private List<DataType> inferFromOriginal(String sql, List<DataType> declaredTypes) {
-        int[] oids = session.getRequestIds().getOriginalParameterOids(sql);
+        int[] oids = session.getRequestIds().getOriginalParameterOids(sql, declaredTypes);
         List<DataType> types = new ArrayList<>();
         for (int index = 0; index < Math.max(declaredTypes.size(), oids.length); index++) {
             if (index < declaredTypes.size() && !declaredTypes.get(index).equals(DataType.UNKNOWN)) {
@@ -112,7 +102,12 @@ final class StatementDispatcher {
         if (syntax == null) {
             AnalyzedQuery query = analyzeQuery(statement.sql(), statement.offset(), parameterTypes);
             return new PreparedStatement(
-                    statement.sql(), null, query, query.prepared().getParameterTypes(), query.findColumns());
+                    statement.sql(),
+                    null,
+                    query,
+                    parameterTypes,
+                    query.prepared().getParameterTypes(),
+                    query.findColumns());
         }
         NestedStatement nested = switch (syntax) {
             case DataStatement.Explain explain -> explain.target();
@@ -128,6 +123,7 @@ final class StatementDispatcher {
                 statement.sql(),
                 syntax,
                 query,
+                parameterTypes,
                 query == null ? parameterTypes : query.prepared().getParameterTypes(),
                 describeResult(syntax));
     }
@@ -221,10 +217,21 @@ final class StatementDispatcher {
                     DataStatement.Insert _,
                     DataStatement.Update _,
                     DataStatement.Delete _,
-                    DataStatement.Merge _ ->
-                // It was prepared in a repeat, without an analysis.
-                queries.runStatement(queries.analyzeQuery(prepared.sql(), prepared.parameterTypes()), parameters);
+                    DataStatement.Merge _ -> queries.runStatement(analyzeSkippedWrite(prepared), parameters);
         };
+    }
+
+    /** Analyzes a write that was prepared in a repeat, with parameter types that were inferred from an earlier table. */
+    private AnalyzedQuery analyzeSkippedWrite(PreparedStatement prepared) {
+        AnalyzedQuery query = analyzeQuery(prepared.sql(), 0, prepared.declaredTypes());
+        if (!Lists.transform(query.prepared().getParameterTypes(), DataType::getOid)
+                .equals(Lists.transform(prepared.parameterTypes(), DataType::getOid))) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the parameter types of the statement have changed since it was prepared in a repeat",
+                    "Prepare it again.");
+        }
+        return query;
     }
 
     /** Throws 25P02 if the transaction block has failed and {@code statement} does not end it. */

@@ -79,7 +79,7 @@ final class WriteRecorder {
             return new StatementResult.CopyIn(
                     copy.columnCount(), copy.isBinary(), new RecordedCopy(statementHash, copy.target()));
         }
-        requestIds.recordParameterTypes(statement.sql(), statement.parameterTypes());
+        requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
         requestIds.recordStatement(statementHash, ((StatementResult.Command) result).tag());
         return result;
     }

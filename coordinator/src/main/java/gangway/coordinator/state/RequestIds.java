@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -116,13 +117,9 @@ public final class RequestIds {
         return original == null && (!checkedIds.isEmpty() || (hasStatements() && !transactionIds.isEmpty()));
     }
 
-    public boolean hasAttachedIds() {
-        return !transactionIds.isEmpty();
-    }
-
     /** Asks for the ids that the transaction already has, so that a snapshot taken next includes any commit found. */
     void checkAttachedIds() {
-        if (hasAttachedIds()) {
+        if (!transactionIds.isEmpty()) {
             var _ = isRepeat();
         }
     }
@@ -221,19 +218,24 @@ public final class RequestIds {
         log.addParameterKinds(types, values);
     }
 
-    public void recordParameterTypes(String sql, List<DataType> types) {
+    public void recordParameterTypes(String sql, List<DataType> declaredTypes, List<DataType> types) {
         if (!types.isEmpty() && parameterOidsByStatement.size() < MAX_TYPED_STATEMENT_COUNT) {
             parameterOidsByStatement.computeIfAbsent(
-                    hashStatement(sql, List.of()),
+                    hashDeclaration(sql, declaredTypes),
                     _ -> types.stream().mapToInt(DataType::getOid).toArray());
         }
     }
 
     /** Returns the OIDs of the parameter types that {@code sql} had in a repeat's original, or none if they are unknown. */
-    public int[] getOriginalParameterOids(String sql) {
+    public int[] getOriginalParameterOids(String sql, List<DataType> declaredTypes) {
         return requireNonNull(original)
                 .parameterOidsByStatement()
-                .getOrDefault(hashStatement(sql, List.of()), new int[0]);
+                .getOrDefault(hashDeclaration(sql, declaredTypes), new int[0]);
+    }
+
+    /** Drivers declare types by each execution's values, so one text can have several lists of types. */
+    private long hashDeclaration(String sql, List<DataType> declaredTypes) {
+        return hashStatement(sql, new ArrayList<>(Lists.transform(declaredTypes, DataType::getOid)));
     }
 
     /** Logs a statement that has run. Throws if the transaction is a repeat and differs from its original. */
