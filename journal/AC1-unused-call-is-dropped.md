@@ -1,4 +1,4 @@
-# AC1: set_config and pg_terminate_backend did nothing if their result was unused
+# AC1: set_config and pg_terminate_backend did nothing if their result was unused (partly open)
 
 ## Found by
 
@@ -25,7 +25,7 @@ An unused `pg_sleep` is still dropped, and a query of several rows evaluates one
 
 ## Test
 
-`side_effects.slt`.
+`side_effects.slt` failed without the fix. `SqlDifferenceTest.currentSettingSeesTheSetConfigOfItsOwnRow` is expected to fail.
 
 ## Cost
 

@@ -122,15 +122,15 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 One file per bug, by its id. The README lists the [open ones](../README.md#known-issues).
 
-- [AC1: set_config and pg_terminate_backend did nothing if their result was unused](AC1-unused-call-is-dropped.md)
+- [AC1: set_config and pg_terminate_backend did nothing if their result was unused (partly open)](AC1-unused-call-is-dropped.md)
 - [AC2: nine differences from PostgreSQL were not listed](AC2-unlisted-differences.md)
 - [AC3: each NULL of a text column was copied as a full string](AC3-null-text-is-copied.md)
 - [AH1: queued HTTP writes failed while the workers of a cluster started](AH1-queued-writes-fail-while-workers-start.md)
+- [AH2: with TLS, a machine that hung and was reset stayed unreachable for 90 s](AH2-reset-during-tls-handshake.md)
+- [AH3: one worker whose disk hung blocked every write with a replica on it](AH3-hung-disk-blocks-writes.md)
 - [AH4: a stalled HTTPS download kept a coordinator from stopping](AH4-stalled-download-blocks-stop.md)
 - [AH5: one team's stalled HTTPS download blocked the port for all teams](AH5-stalled-download-blocks-port.md)
 - [AH6: during a DNS outage, new HTTPS connections stalled SQL sessions](AH6-reverse-lookup-holds-carriers.md)
-- [AH2: with TLS, a machine that hung and was reset stayed unreachable for 90 s](AH2-reset-during-tls-handshake.md)
-- [AH3: one worker whose disk hung blocked every write with a replica on it](AH3-hung-disk-blocks-writes.md)
 - [AO1: after a backward clock step, a stopping coordinator kept its sessions](AO1-clock-step-stops-session-drain.md)
 - [AO2: waits and run times included clock steps (open for clocks that disagree)](AO2-durations-include-clock-steps.md)
 - [AO3: a node stopped logging after a failed rotation](AO3-log-stops-after-failed-rotation.md)
@@ -145,9 +145,9 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat gets 23505 if its original has changed the type of a parameter's column (open)](BL3-repeat-after-type-change.md)
 - [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
+- [BN1: a large COPY waits for a writer whose disk hangs (open)](BN1-copy-waits-for-hung-writer.md)
 - [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
 - [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
-- [BN1: a large COPY waits for a writer whose disk hangs (open)](BN1-copy-waits-for-hung-writer.md)
 - [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)
 - [BQ2: more constructs read a key that equals a part of their expansion (partly open)](BQ2-implied-grouping-keys.md)
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)

@@ -39,8 +39,10 @@ final class ParquetFile implements SourceFile {
 
     static {
         HARDWOOD_LOGGER.setLevel(Level.WARNING);
-        // Each chunk that fastparquet has appended has this list without an element type. The loader does not use it.
-        THRIFT_LOGGER.setFilter(record -> !record.getMessage().contains("ColumnMetaData.key_value_metadata"));
+        // Each chunk that fastparquet has appended has these lists without an element type. The loader does not use
+        // them.
+        THRIFT_LOGGER.setFilter(
+                record -> !record.getMessage().matches(".*ColumnMetaData\\.(key_value_metadata|encoding_stats).*"));
     }
 
     private final Path path;

@@ -73,6 +73,15 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail("AC1")
+    void currentSettingSeesTheSetConfigOfItsOwnRow() throws SQLException {
+        client.assertRows(
+                "SELECT set_config('app.step', n::text, true), current_setting('app.step') FROM generate_series(1, 2) n",
+                "1|1",
+                "2|2");
+    }
+
+    @Test
     void branchThatNoRowTakesDoesNotRunItsRecursion() {
         assertSucceeds("""
                 SELECT CASE WHEN is_checked THEN (

@@ -1,6 +1,8 @@
 package gangway.tests.client;
 
+import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StorageLimitTest extends ClientTestBase {
@@ -53,9 +55,15 @@ class StorageLimitTest extends ClientTestBase {
     }
 
     @Test
-    void limitsTheDefinitionsOfATransactionAndOfATeam() throws SQLException {
+    void limitsTheDefinitionsOfATransactionAndOfATeam() throws Exception {
         String sql = "CREATE TEMPORARY TABLE t%1$s (n int); COMMENT ON TABLE t%1$s IS '" + "x".repeat(7 << 20) + "';";
-        try (SqlClient member = new SqlClient(cluster.openConnection(0, "verbose"))) {
+        // The limits are lower on a smaller heap, which a local cluster derives from the machine's memory.
+        try (TestCluster largeHeapCluster = TestCluster.startWithEnvironment(
+                        Map.of("GANGWAY_MANAGER_JAVA_OPTIONS", "-Xms64m -Xmx4g"),
+                        "--managers=1",
+                        "--coordinators=1",
+                        "--workers=1");
+                SqlClient member = new SqlClient(largeHeapCluster.openConnection(0, "verbose"))) {
             member.assertError("54000", sql.formatted(0) + sql.formatted(1));
             member.execute(sql.formatted(0), sql.formatted(1), sql.formatted(2), sql.formatted(3));
 
