@@ -96,6 +96,35 @@ class LastReplicaTest {
                 .containsExactly("worker-1");
     }
 
+    /** The scrub does not reach the replicated table in time, because it verifies the segments of the others first. */
+    @Test
+    void drainRepairsDamageFromItsWaitForAManager() throws Exception {
+        cluster.close();
+        cluster = TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 2);
+        cluster.executeSql(
+                "CREATE TABLE postings (id int, amount float8) WITH (shards = 64) DISTRIBUTED BY (id)",
+                "CREATE TABLE charges (id int, amount float8) DISTRIBUTED REPLICATED",
+                "INSERT INTO charges SELECT id, random() FROM generate_series(1, 400000) id");
+        Path segment = findSegment("worker-1");
+        cluster.executeSql("INSERT INTO postings SELECT id, random() FROM generate_series(1, 8000000) id");
+        String managerName = cluster.queryRows(
+                        "SELECT name FROM gangway.nodes WHERE role = 'manager' AND NOT is_leader")
+                .getFirst();
+        cluster.killNode(managerName);
+        cluster.executeSql(DRAIN_SQL);
+        waitUntilAsserted(
+                () -> assertThat(cluster.queryRows("SELECT table_name FROM gangway.shards WHERE worker = 'worker-0'"))
+                        .containsExactly("charges"));
+
+        damageSegment(segment);
+        // Several heartbeats, each of which starts a pass of the verification.
+        Thread.sleep(4_000);
+        cluster.startNode(managerName);
+        waitForState("worker-0", "drained");
+
+        assertTableIsComplete();
+    }
+
     private void waitForState(String workerName, String state) {
         waitUntilAsserted(
                 () -> assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = '" + state + "'"))
@@ -110,7 +139,11 @@ class LastReplicaTest {
     }
 
     private void damageSegment() throws IOException {
-        try (FileChannel channel = FileChannel.open(findSegment("worker-1"), StandardOpenOption.WRITE)) {
+        damageSegment(findSegment("worker-1"));
+    }
+
+    private static void damageSegment(Path segment) throws IOException {
+        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate((int) channel.size() / 2), channel.size() / 5);
         }
     }

@@ -33,6 +33,7 @@ public record ManifestRequest(
     public enum VerificationState {
         NOT_REQUESTED,
         RUNNING,
+        /** The first pass has ended. Further passes follow, because a drain can wait without a timeout. */
         COMPLETE
     }
 
@@ -42,6 +43,6 @@ public record ManifestRequest(
                 || comparedThroughTableId != null
                 || needsPins
                 || hasMissingFiles
-                || verificationState == VerificationState.RUNNING;
+                || verificationState != VerificationState.NOT_REQUESTED;
     }
 }

@@ -1,6 +1,7 @@
 package gangway.control.worker;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
@@ -47,6 +48,7 @@ public final class StorageReconciler {
     /** Null unless the latest manifest requires a verification. */
     private @Nullable Iterator<FileId> unverifiedFiles;
 
+    private boolean isFirstPassComplete;
     private boolean hasFailedCopies;
 
     public StorageReconciler(FileStore store, GrantReads grantReads) {
@@ -94,13 +96,19 @@ public final class StorageReconciler {
     private VerificationState verifyNextFiles(StorageManifest manifest) {
         if (!manifest.requiresVerification()) {
             unverifiedFiles = null;
+            isFirstPassComplete = false;
             return VerificationState.NOT_REQUESTED;
         }
         if (unverifiedFiles == null) {
             unverifiedFiles = store.listFiles(StorageManifest.TableRange.ALL).iterator();
+        } else if (!unverifiedFiles.hasNext()) {
+            // A damaged file that no replica can replace would be an unrecorded loss in every pass.
+            unverifiedFiles = Iterators.filter(
+                    store.listFiles(StorageManifest.TableRange.ALL).iterator(), store::hasFile);
         }
         store.findDamagedFiles(unverifiedFiles).forEach(file -> unrecordedLossTableIds.add(file.tableId()));
-        return unverifiedFiles.hasNext() ? VerificationState.RUNNING : VerificationState.COMPLETE;
+        isFirstPassComplete |= !unverifiedFiles.hasNext();
+        return isFirstPassComplete ? VerificationState.COMPLETE : VerificationState.RUNNING;
     }
 
     private List<FileId> findLostFiles(StorageManifest manifest) {
