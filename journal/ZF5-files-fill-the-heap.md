@@ -38,7 +38,7 @@ The three tests of `FileBacklogTest` failed without the fix. They build the back
 
 - Writes are refused at about a third of the files that used to fill the heap. One worker at its limit holds up the writes to all of its shards.
 - While a manager is down, the files that are kept for it count toward the limit.
-- The share is by table, so one team with many tables can leave little for the large tables of another.
+- The share was only by table, which caused [CB2](CB2-segments-of-one-team-block-others.md).
 - Repair and drains are not limited.
 - A scan of more than one small chunk per 4 KiB of heap reads their metadata again.
 - The node protocol is 7.

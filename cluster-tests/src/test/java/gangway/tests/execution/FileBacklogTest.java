@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,6 +74,48 @@ final class FileBacklogTest {
 
             cluster.executeSql("TRUNCATE postings");
             waitUntilAsserted(() -> assertThatNoException().isThrownBy(() -> cluster.executeSql(INSERT_SQL)));
+        }
+    }
+
+    /** The heap allows about 48,000 segments. After the restart, only the managers know the owners of the tables. */
+    @Test
+    void acceptsWritesWithinTheShareOfAnotherTeam() throws Exception {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 2)) {
+            int reportsTableCount = createTablesUntilRefused(cluster, "reports");
+            cluster.killNode("worker-1");
+            cluster.startNode("worker-1");
+
+            int billingTableCount = createTablesUntilRefused(cluster, "billing");
+
+            assertThat(billingTableCount).isBetween(reportsTableCount / 2, reportsTableCount / 2 + 1);
+            assertThatThrownBy(() -> createTable(cluster, "reports", reportsTableCount))
+                    .hasMessageContaining("has too many segments");
+            cluster.executeSql("CREATE TABLE rates (id int)", "INSERT INTO rates VALUES (1)");
+            assertThat(cluster.queryRows("SELECT id FROM rates")).containsExactly("1");
+        }
+    }
+
+    /** Creates {@code team}, and returns the number of its tables that have committed. */
+    private static int createTablesUntilRefused(TestCluster cluster, String team) throws SQLException {
+        cluster.executeSql("CREATE TEAM " + team, "CREATE SCHEMA %s AUTHORIZATION %s".formatted(team, team));
+        for (int tableCount = 0; tableCount < 100; tableCount++) {
+            try {
+                createTable(cluster, team, tableCount);
+            } catch (SQLException refusal) {
+                assertThat(refusal.getMessage()).contains("has too many segments");
+                return tableCount;
+            }
+        }
+        throw new AssertionError("no table of team %s was refused".formatted(team));
+    }
+
+    /** Each shard gets one segment, so compaction frees none. */
+    private static void createTable(TestCluster cluster, String team, int tableIndex) throws SQLException {
+        try (Connection connection = cluster.openConnection(0, team);
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    CREATE TABLE %1$s.day_%2$s (id int) WITH (shards = 1000) DISTRIBUTED BY (id);
+                    INSERT INTO %1$s.day_%2$s SELECT generate_series(1, 20000)""".formatted(team, tableIndex));
         }
     }
 

@@ -89,7 +89,7 @@ final class ManifestBuilder {
         for (int itemCount = 0; itemCount < MAX_ITEM_COUNT && remaining.hasNext(); ) {
             long tableId = remaining.next();
             StoredTable table = StoredTable.findTable(catalog, tableId);
-            TableFiles files = table == null ? new TableFiles(tableId, List.of()) : listFiles(table);
+            TableFiles files = table == null ? new TableFiles(tableId, /* owner= */ null, List.of()) : listFiles(table);
             tables.put(tableId, files);
             itemCount += countItems(files);
         }
@@ -112,8 +112,9 @@ final class ManifestBuilder {
     }
 
     private TableFiles listFiles(StoredTable table) {
+        String owner = table.table() == null ? null : table.table().attributes().owner();
         if (table.isEmpty()) {
-            return new TableFiles(table.id(), List.of());
+            return new TableFiles(table.id(), owner, List.of());
         }
         List<ShardFiles> files = new ArrayList<>();
         List<ShardPlacement> shards = table.group().shards();
@@ -136,7 +137,7 @@ final class ManifestBuilder {
                         retained.build().toArray()));
             }
         }
-        return new TableFiles(table.id(), files);
+        return new TableFiles(table.id(), owner, files);
     }
 
     private static int countItems(TableFiles table) {

@@ -33,7 +33,8 @@ public record StorageManifest(
     /** The number of files after which a report takes no more, which bounds its time under the managers' lock. */
     public static final int MAX_REPORTED_FILE_COUNT = 512;
 
-    public record TableFiles(long tableId, List<ShardFiles> shards) {}
+    /** {@code owner} is null if the table has been dropped. */
+    public record TableFiles(long tableId, @Nullable String owner, List<ShardFiles> shards) {}
 
     /**
      * The files that the catalog records as stored on the worker, and those that the worker has yet to copy.

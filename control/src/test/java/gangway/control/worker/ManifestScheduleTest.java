@@ -30,7 +30,7 @@ final class ManifestScheduleTest {
         applyManifest(List.of(), List.of(TABLE_ID));
         assertThat(schedule.createRequest(0).hasComparedFiles()).isFalse();
 
-        applyManifest(List.of(new TableFiles(TABLE_ID, List.of())), List.of());
+        applyManifest(List.of(new TableFiles(TABLE_ID, /* owner= */ null, List.of())), List.of());
         assertThat(schedule.createRequest(0).hasComparedFiles()).isTrue();
     }
 

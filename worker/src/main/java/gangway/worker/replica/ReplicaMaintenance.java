@@ -97,6 +97,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         reconciliationThread.execute(() -> {
             StorageReconciler.Result result = null;
             try {
+                transfer.getLimit().updateOwners(manifest);
                 unreachableSources.clear();
                 if (!manifest.copies().isEmpty()) {
                     restoreDirectory();

@@ -16,7 +16,7 @@ import gangway.storage.SegmentStore;
 import gangway.storage.SmallSegment;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
-import gangway.worker.replica.SegmentLimit.WriteKind;
+import gangway.worker.replica.SegmentLimit.WriteOrigin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,10 +44,10 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final int THREADS_PER_POOL = 8;
 
     /** Asks a replica to copy segments from the sender. */
-    record CopySegments(List<SegmentId> ids, WriteKind kind) {}
+    record CopySegments(List<SegmentId> ids, WriteOrigin origin) {}
 
     /** Asks a replica to store segments. */
-    record StoreSegments(List<SmallSegment> segments, WriteKind kind) {}
+    record StoreSegments(List<SmallSegment> segments, WriteOrigin origin) {}
 
     /** The segments of a request that are now durable on the replica. */
     record DurableSegments(List<SegmentId> ids) {}
@@ -88,7 +88,7 @@ public final class SegmentTransfer implements AutoCloseable {
         endpoint.onRequest(
                 StoreSegments.class,
                 (_, request) ->
-                        storeSegments(request.segments(), request.kind()).thenApply(DurableSegments::new));
+                        storeSegments(request.segments(), request.origin()).thenApply(DurableSegments::new));
         endpoint.onRequest(
                 GetDiskStall.class,
                 (_, _) -> CompletableFuture.completedFuture(
@@ -98,7 +98,7 @@ public final class SegmentTransfer implements AutoCloseable {
             if (stallDetector.isStalled()) {
                 throw DiskStallDetector.createRefusal();
             }
-            limit.checkCapacity(request.ids().getFirst().tableId(), request.kind());
+            limit.checkCapacity(request.ids().getFirst().tableId(), request.origin());
             return new DurableSegments(copySegments(source, request.ids()));
         });
     }
@@ -136,13 +136,13 @@ public final class SegmentTransfer implements AutoCloseable {
      * Makes {@code segments} of one table durable and readable on this worker, unless its {@link SegmentLimit} refuses them.
      * A stalled disk refuses them too, because its queue would fill the heap.
      */
-    public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments, WriteKind kind) {
+    public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments, WriteOrigin origin) {
         if (stallDetector.isStalled()) {
             return CompletableFuture.failedFuture(DiskStallDetector.createRefusal());
         }
         return CompletableFuture.supplyAsync(
                 () -> {
-                    limit.checkCapacity(segments.getFirst().id().tableId(), kind);
+                    limit.checkCapacity(segments.getFirst().id().tableId(), origin);
                     try {
                         stallDetector.runDurableWrite(() -> store.storeSegments(segments));
                         return segments.stream().map(SmallSegment::id).toList();
@@ -158,14 +158,14 @@ public final class SegmentTransfer implements AutoCloseable {
      * the replica's {@link SegmentLimit} or {@link DiskStallDetector} refuses them.
      */
     public CompletableFuture<List<SegmentId>> pushSegments(
-            NodeAddress replica, List<SmallSegment> segments, WriteKind kind, Duration silenceTimeout) {
-        return requestReplication(replica, new StoreSegments(segments, kind), silenceTimeout);
+            NodeAddress replica, List<SmallSegment> segments, WriteOrigin origin, Duration silenceTimeout) {
+        return requestReplication(replica, new StoreSegments(segments, origin), silenceTimeout);
     }
 
     /** Like {@link #pushSegments}, for segments that the replica reads from this worker's store. */
     public CompletableFuture<List<SegmentId>> replicateSegments(
-            NodeAddress replica, List<SegmentId> ids, WriteKind kind, Duration silenceTimeout) {
-        return requestReplication(replica, new CopySegments(ids, kind), silenceTimeout);
+            NodeAddress replica, List<SegmentId> ids, WriteOrigin origin, Duration silenceTimeout) {
+        return requestReplication(replica, new CopySegments(ids, origin), silenceTimeout);
     }
 
     private CompletableFuture<List<SegmentId>> requestReplication(

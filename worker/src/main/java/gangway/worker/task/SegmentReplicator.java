@@ -57,7 +57,7 @@ final class SegmentReplicator {
     private final QueryContext query;
     private final SegmentTransfer transfer;
     private final Map<Integer, TaskAssignment.Replicas> replicasByShard;
-    private final SegmentLimit.WriteKind kind;
+    private final SegmentLimit.WriteOrigin origin;
     private final List<SmallSegment> batch = new ArrayList<>();
     private final List<CompletableFuture<SegmentId>> fileCommits = new ArrayList<>();
     private final ListMultimap<SegmentId, Integer> durableWorkers = ArrayListMultimap.create();
@@ -73,7 +73,7 @@ final class SegmentReplicator {
         this.query = query;
         this.transfer = transfer;
         this.replicasByShard = replicasByShard;
-        this.kind = kind;
+        origin = new SegmentLimit.WriteOrigin(query.getGrant().team(), kind);
     }
 
     /** Takes ownership of {@code segment}, unless it throws. */
@@ -82,7 +82,7 @@ final class SegmentReplicator {
         SmallSegment small = segment.takeIfSmall(MAX_BATCH_BYTES / copyCount);
         if (small == null) {
             fileCommits.add(retryWhileRefused(_ -> {
-                transfer.getLimit().checkCapacity(id.tableId(), kind);
+                transfer.getLimit().checkCapacity(id.tableId(), origin);
                 return transfer.commitSegment(id, segment);
             }));
             return;
@@ -103,7 +103,7 @@ final class SegmentReplicator {
                 id -> id,
                 CompletableFuture::completedFuture,
                 (address, replicaIds) ->
-                        transfer.replicateSegments(address, replicaIds, kind, query.getSilenceTimeout()));
+                        transfer.replicateSegments(address, replicaIds, origin, query.getSilenceTimeout()));
         return durableWorkers;
     }
 
@@ -111,8 +111,8 @@ final class SegmentReplicator {
         copySegments(
                 batch,
                 SmallSegment::id,
-                segments -> transfer.storeSegments(segments, kind),
-                (address, segments) -> transfer.pushSegments(address, segments, kind, query.getSilenceTimeout()));
+                segments -> transfer.storeSegments(segments, origin),
+                (address, segments) -> transfer.pushSegments(address, segments, origin, query.getSilenceTimeout()));
         batch.clear();
         batchBytes = 0;
     }
