@@ -200,6 +200,18 @@ class JoinRewriteTest {
     }
 
     @Test
+    void removesDuplicatesBelowTheCrossJoinOfAGate() {
+        String sql = """
+                SELECT CASE WHEN a.country > b.country THEN (SELECT max(100 / delay) FROM events) END
+                FROM customers a, customers b, shipments s WHERE s.customer_id = a.customer_id AND lane_id = b.customer_id""";
+
+        assertThat(findNodes(sql, PlanNode.Aggregate.class))
+                .map(PlanNode::getOutputTypes)
+                .as("an aggregate by country")
+                .contains(List.of(DataType.TEXT));
+    }
+
+    @Test
     void plansAChainOfConditionalSubqueriesInLinearSize() {
         String operands = IntStream.range(0, 16)
                 .mapToObj("(SELECT max(delay + 1) FROM events WHERE trip_id = %s)"::formatted)

@@ -75,7 +75,7 @@ public final class DomainSources {
     }
 
     /** A source may omit the tables and conditions that connect or restrict the inputs of a join. */
-    private static boolean canMultiplyRows(QueryNode node) {
+    static boolean canMultiplyRows(QueryNode node) {
         return node instanceof WorkTable
                 || node instanceof Generate
                 || (node instanceof Join join

@@ -2,6 +2,7 @@ package gangway.sql.subquery;
 
 import gangway.columnar.DataType;
 import gangway.expression.AggregateFunction;
+import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.sql.algebra.AggregateComputation;
@@ -41,14 +42,22 @@ public final class SubqueryGate {
             ColumnAllocator allocator, QueryNode source, ColumnReference guard, IntPredicate hasOtherReaders) {
         this.hasOtherReaders = hasOtherReaders;
         this.allocator = allocator;
-        // As a filter, guard would move into source, and could fail for the rows that its joins remove.
-        Definition<AggregateComputation> isNeeded =
-                allocator.defineAggregate(AggregateComputation.of(AggregateFunction.BOOL_OR, DataType.BOOLEAN, guard));
-        QueryNode row = new Filter(new Aggregate(source, List.of(), List.of(isNeeded)), isNeeded.column());
+        // With guard as a key, the planner can remove the duplicates of an input before a join multiplies them.
+        Definition<Expression> key = allocator.defineColumn(guard);
+        QueryNode row = QueryNodes.listNodes(source).stream().anyMatch(DomainSources::canMultiplyRows)
+                ? createGateRow(new Aggregate(source, List.of(key), List.of()), key.column())
+                : createGateRow(source, guard);
         // The guard of an enclosing subquery skips shared queries.
         gate = QueryNodes.containsExpression(source, Predicates::dividesOrParses)
                 ? row
                 : new Shared(allocator.createSharedId(), row);
+    }
+
+    /** As a filter, {@code guard} would move into {@code source}, and could fail for the rows that its joins remove. */
+    private QueryNode createGateRow(QueryNode source, ColumnReference guard) {
+        Definition<AggregateComputation> isNeeded =
+                allocator.defineAggregate(AggregateComputation.of(AggregateFunction.BOOL_OR, DataType.BOOLEAN, guard));
+        return new Filter(new Aggregate(source, List.of(), List.of(isNeeded)), isNeeded.column());
     }
 
     /** Returns a query that equals {@code query} if the gate is open, and otherwise cannot fail. */
