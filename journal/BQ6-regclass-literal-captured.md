@@ -1,4 +1,4 @@
-# BQ6: a later table captured a view's regclass literal
+# BQ6: a later table captured a view's regclass literal (partly open)
 
 ## Found by
 
@@ -16,9 +16,13 @@ For each schema in turn, the lookup tried the dependencies and then the catalog.
 
 It tries the dependencies in all schemas first. A rename adds no dependency that could capture another of the view's names.
 
+Still open if the view also reads the table with its schema ([CD3](CD3-dependency-captures-regclass-literal.md)): the stored view then equals
+an older one whose literal names the other table. Qualifying the literal in the stored text would fix new views, and is untried.
+
 ## Test
 
 `ViewTextTest.laterTableInTheSearchPathCapturesNoName` failed without the fix.
+`laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema` is expected to fail.
 
 ## Cost
 

@@ -153,7 +153,11 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ3: a repeated call with a subquery was not recognized](BQ3-repeated-call-with-a-subquery.md)
 - [BQ4: a view of 0.4.0 that spelled a condition in two ways could not be read](BQ4-spellings-in-stored-views.md)
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
-- [BQ6: a later table captured a view's regclass literal](BQ6-regclass-literal-captured.md)
+- [BQ6: a later table captured a view's regclass literal (partly open)](BQ6-regclass-literal-captured.md)
+- [CD1: a subquery's gate read a full cross product](CD1-gate-reads-cross-product.md)
+- [CD2: the repair of time literals changed a correct view](CD2-repair-binds-unrelated-literal.md)
+- [CD3: a table that an old view reads captured its regclass literal](CD3-dependency-captures-regclass-literal.md)
+- [CD4: a correct view of 0.4.0 was refused after an upgrade](CD4-readable-view-refused.md)
 - [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
 - [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)

@@ -46,4 +46,5 @@ had stored, seven are right after an upgrade, and those with `'today'` and `'yes
 
 `CREATE VIEW` analyzes a repeated key twice, and visits each subquery once more. The text of a view is parsed twice, and analyzed twice
 if it has a `timestamptz` literal. A view from before 0.3.0 cannot be told apart. If it has a time both with and without an offset, the second
-takes that offset. If it has an unselected key that differs from an item only by a literal such as `'today'`, it gives the error.
+can take that offset ([CD2](CD2-repair-binds-unrelated-literal.md)).
+If it has an unselected key that differs from an item only by a literal such as `'today'`, it gives the error.

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stored text of a view, and the text that {@code pg_get_viewdef} exports, mean what its query meant. */
 class ViewTextTest extends ClientTestBase {
@@ -126,6 +127,19 @@ class ViewTextTest extends ClientTestBase {
         client.assertRows("TABLE report", "t|2");
         client.execute("ALTER TABLE archive.orders RENAME TO moved", "CREATE TABLE archive.orders (id int)");
         client.assertRows("SELECT report.*, early.count FROM report, early", "t|2|2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "BQ6: the literal shares the dependency of a qualified name",
+            withExceptions = AssertionError.class)
+    void laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema() throws SQLException {
+        client.execute(
+                "SET search_path = archive, sales",
+                "CREATE VIEW report AS SELECT 'orders'::regclass = 'sales.orders'::regclass AS is_same, count(*) FROM sales.orders",
+                "CREATE TABLE archive.orders (id int)");
+
+        client.assertRows("TABLE report", "t|2");
     }
 
     @Test

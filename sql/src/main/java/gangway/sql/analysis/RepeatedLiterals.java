@@ -18,6 +18,8 @@ import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
 import gangway.sql.syntax.SqlEditor;
 import gangway.sql.syntax.SqlParser;
 import java.util.Collections;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +54,9 @@ final class RepeatedLiterals {
         if (keyVariants.isEmpty() && !BOUND_TIME.matcher(view.querySql()).find()) {
             return view;
         }
-        Map<Integer, Cast> literals = new TreeMap<>(StoredTexts.findSessionLiterals(view, relations));
+        StoredTexts.SessionLiterals analysis = StoredTexts.findSessionLiterals(view, relations);
+        QueryNode query = analysis.query();
+        Map<Integer, Cast> literals = new TreeMap<>(analysis.byPosition());
         Set<Integer> unboundPositions = new HashSet<>();
         Map<Object, String> textsByValue = new HashMap<>();
         SetMultimap<Object, String> textsByLocalTime = HashMultimap.create();
@@ -73,14 +78,27 @@ final class RepeatedLiterals {
                 position -> findLocalTime(requireNonNull(literals.get(position)))
                         .map(textsByLocalTime::get)
                         .orElse(Set.of()));
-        // A literal without a copy may be from a release that bound none.
-        if (boundCopies.values().stream().allMatch(texts -> texts.size() == 1)) {
+        BiPredicate<Integer, Integer> isCopy = (unbound, bound) -> !unboundPositions.contains(bound)
+                && findLocalTime(requireNonNull(literals.get(unbound)))
+                        .equals(findLocalTime(requireNonNull(literals.get(bound))))
+                && (query == null
+                        || keyVariants.stream().anyMatch(variant -> bound.equals(variant.get(unbound)))
+                        || editor.areParallelElements(unbound, bound));
+        // A literal without a copy may be from a release that bound none. Equal local times alone do not show a copy.
+        if (boundCopies.values().stream().allMatch(texts -> texts.size() == 1)
+                && unboundPositions.stream()
+                        .anyMatch(
+                                unbound -> literals.keySet().stream().anyMatch(bound -> isCopy.test(unbound, bound)))) {
             boundCopies.forEach((position, texts) -> editor.replaceString(position, Iterables.getOnlyElement(texts)));
         }
         String sql = editor.buildText();
         if (!sql.equals(view.querySql())) {
             // The analysis may have ended at the first unmatched key.
             return repairView(view.withQuerySql(sql), relations);
+        }
+        if (query != null && QueryNodes.listNodes(query).stream().noneMatch(QueryNode.Expand.class::isInstance)) {
+            // Without grouping sets, the other keys determine an unmatched key whose select list item is valid.
+            return view;
         }
         for (Map<Integer, Integer> variant : keyVariants) {
             if (literals.keySet().containsAll(variant.keySet())

@@ -108,8 +108,13 @@ public final class StoredTexts {
         return texts.context.references.getReferencedColumnIds(view, relation);
     }
 
-    /** Returns the literals of the view's own text that a reader's session parses, by position, up to the first error. */
-    static Map<Integer, Expression.Cast> findSessionLiterals(
+    /** The literals of a view by position, and its query, which is null if its analysis failed. */
+    record SessionLiterals(
+            Map<Integer, Expression.Cast> byPosition,
+            @Nullable QueryNode query) {}
+
+    /** Returns the literals of the view's own text that a reader's session parses, up to the first error. */
+    static SessionLiterals findSessionLiterals(
             ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
         // Inner views count as tables, because each level would otherwise double the analysis.
         StoredTexts texts = new StoredTexts(
@@ -121,13 +126,14 @@ public final class StoredTexts {
                             : relation;
                 },
                 view);
+        QueryNode query = null;
         try {
-            texts.analyzeView(view);
+            query = texts.analyzeView(view).node();
         } catch (SqlException _) {
             // The caller's own analysis reports an error that the literals did not cause.
             texts.recordSubqueryCoercions();
         }
-        return texts.context.references.getSessionLiterals();
+        return new SessionLiterals(texts.context.references.getSessionLiterals(), query);
     }
 
     /** Returns the result types of the view's query. They differ from its columns' if an earlier release had other type rules. */

@@ -22,6 +22,7 @@ import gangway.sql.algebra.ViewBarriers;
 import gangway.sql.analysis.FromAnalyzer.Source;
 import gangway.sql.syntax.FromItem;
 import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SqlEditor;
 import gangway.sql.syntax.SqlExpression;
 import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.SqlText;
@@ -30,6 +31,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -132,8 +134,8 @@ final class TableAnalyzer {
             return cast;
         }
         var name = SqlParser.parseQualifiedName(literal.text());
-        Relation dependency = view == null ? null : findRelation(name, view::findDependency);
-        Relation relation = dependency != null ? dependency : findRelation(name, writtenName -> writtenName);
+        Relation relation =
+                view == null ? findRelation(name, writtenName -> writtenName) : findRegclassRelation(view, name);
         if (relation == null) {
             return cast;
         }
@@ -144,6 +146,19 @@ final class TableAnalyzer {
                 .collect(Collectors.joining("."));
         return new SqlExpression.TypeCast(
                 new SqlExpression.Literal(literal.kind(), text, literal.position()), cast.type(), cast.position());
+    }
+
+    private @Nullable Relation findRegclassRelation(ViewDefinition view, gangway.sql.syntax.ObjectName name) {
+        Relation dependency = findRelation(name, view::findDependency);
+        if (dependency != null) {
+            QualifiedName originalName = view.getOriginalName(dependency.name());
+            // A literal from before 0.5.0 has no dependency, and may hide one that the text reads with its schema.
+            if (!new SqlEditor(view.querySql()).containsQualifiedName(originalName.schema(), originalName.name())) {
+                return dependency;
+            }
+        }
+        return findRelation(
+                name, writtenName -> Objects.requireNonNullElse(view.findDependency(writtenName), writtenName));
     }
 
     private @Nullable Relation findRelation(

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Replaces tokens of a SQL text, and keeps its spacing and comments. */
 public final class SqlEditor {
@@ -32,6 +33,50 @@ public final class SqlEditor {
                 .filter(token ->
                         token.kind() != Token.Kind.STRING && token.value().equals(value))
                 .count();
+    }
+
+    public boolean containsQualifiedName(String qualifier, String name) {
+        return IntStream.range(2, tokens.size())
+                .anyMatch(index -> tokens.get(index - 2).value().equals(qualifier)
+                        && tokens.get(index - 1).matches(".")
+                        && tokens.get(index).value().equals(name));
+    }
+
+    /** Returns whether the strings at both positions have no cast, and start select list items or arguments of two calls of one function. */
+    public boolean areParallelElements(int firstPosition, int secondPosition) {
+        int firstStart = findListStart(getTokenIndex(firstPosition));
+        int secondStart = findListStart(getTokenIndex(secondPosition));
+        if (firstStart < 0 || secondStart < 0) {
+            return false;
+        }
+        if (tokens.get(firstStart).matches("select") || tokens.get(secondStart).matches("select")) {
+            return tokens.get(firstStart).matches(tokens.get(secondStart).value());
+        }
+        Token function = tokens.get(firstStart - 1);
+        return firstStart != secondStart
+                && function.isIdentifier()
+                && function.value().equals(tokens.get(secondStart - 1).value());
+    }
+
+    /** Returns the index of the bracket or {@code SELECT} before the list, or -1 if {@code elementIndex} starts no element or has a cast. */
+    private int findListStart(int elementIndex) {
+        if (!List.of("(", ",", "select", "distinct")
+                        .contains(tokens.get(elementIndex - 1).getSyntax())
+                || tokens.get(elementIndex + 1).matches("::")) {
+            return -1;
+        }
+        int depth = 0;
+        for (int index = elementIndex - 1; index >= 0; index--) {
+            depth += switch (tokens.get(index).getSyntax()) {
+                case ")", "]" -> 1;
+                case "(", "[" -> -1;
+                default -> 0;
+            };
+            if (depth < 0 || (depth == 0 && tokens.get(index).matches("select"))) {
+                return index;
+            }
+        }
+        return -1;
     }
 
     /** Replaces the first {@code partCount} parts of the dotted name at {@code position}. */

@@ -137,6 +137,57 @@ final class AnalyzerTest {
                 .hasMessageContaining("without the value of a time literal in its GROUP BY");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT now() >= %s AND now() < %s | false
+            SELECT now() IN (%s, %s) | false
+            SELECT %s::timestamptz, %s::timestamptz | false
+            SELECT least(now(), %s, %s) | false
+            SELECT count(*) FILTER (WHERE now() > %s), count(*) FILTER (WHERE now() > %s) | false
+            SELECT lag(now(), 1, %2$s) OVER () = lag(now(), 1, %1$s) OVER () | true
+            SELECT %2$s, %1$s UNION ALL SELECT now(), now() | true
+            """)
+    void bindsAnEqualLocalTimeOnlyInARepeatedExpression(String template, boolean expectsRepair) {
+        String bound = "'2024-02-01 00:00:00-08'";
+        String sql = template.formatted("'2024-02-01'", bound);
+        ViewDefinition view = createView(new QualifiedName("public", "report"), sql, DataType.BOOLEAN, Map.of());
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation).querySql())
+                .isEqualTo(expectsRepair ? template.formatted(bound, bound) : sql);
+    }
+
+    @Test
+    void acceptsAnUnboundKeyThatOtherKeysDetermine() {
+        String sql = "SELECT (SELECT d > '2024-02-01') FROM t GROUP BY d, (SELECT d > 'today')";
+        ViewDefinition view = createView(new QualifiedName("public", "report"), sql, DataType.BOOLEAN, Map.of(2, "d"));
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation)).isEqualTo(view);
+        for (String otherKeys : List.of("BY", "BY ROLLUP (d),")) {
+            assertThatThrownBy(() -> RepeatedLiterals.repairView(
+                            view.withQuerySql(sql.replace("BY d,", otherKeys)), RELATIONS::findRelation))
+                    .hasMessageContaining("without the value of a time literal in its GROUP BY");
+        }
+    }
+
+    @Test
+    void qualifiedDependencyDoesNotCaptureAnOldRegclassLiteral() {
+        ViewDefinition view = new ViewDefinition(
+                3,
+                new QualifiedName("sales", "report"),
+                COLUMNS.subList(0, 1),
+                "SELECT a FROM archive.t WHERE 't'::regclass IS NOT NULL",
+                List.of("sales", "archive"),
+                List.of(new QualifiedName("archive", "t")));
+
+        assertThat(StoredTexts.listRegclassRelations(
+                        view,
+                        name -> name.schema().equals("pg_catalog")
+                                ? null
+                                : new TableDefinition(name.hashCode(), name, COLUMNS, new Distribution.Replicated())))
+                .map(Relation::name)
+                .containsExactly(new QualifiedName("sales", "t"));
+    }
+
     private static ViewDefinition createRollupView(String type, String selectedText, String keyText) {
         String sql = "SELECT (SELECT d::%1$s > '%2$s') FROM t GROUP BY d, ROLLUP ((SELECT d::%1$s > '%3$s'))"
                 .formatted(type, selectedText, keyText);
