@@ -158,6 +158,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CD2: the repair of time literals changed a correct view](CD2-repair-binds-unrelated-literal.md)
 - [CD3: a table that an old view reads captured its regclass literal](CD3-dependency-captures-regclass-literal.md)
 - [CD4: a correct view of 0.4.0 was refused after an upgrade](CD4-readable-view-refused.md)
+- [CD5: a gated subquery fails for rows that its guard skipped (open)](CD5-gated-subquery-evaluates-more-rows.md)
 - [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
 - [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)

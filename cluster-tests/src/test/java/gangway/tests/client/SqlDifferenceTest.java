@@ -257,4 +257,15 @@ class SqlDifferenceTest extends ClientTestBase {
     private void assertSucceeds(String sql) {
         assertThatCode(() -> client.queryRows(sql)).doesNotThrowAnyException();
     }
+
+    @Test
+    @ExpectedToFail(value = "CD5: the filter evaluates a whole batch", withExceptions = SQLException.class)
+    void conditionalExistsStopsAtItsFirstMatch() throws SQLException {
+        client.execute("CREATE TEMP TABLE divisors AS SELECT 3 - i AS divisor FROM generate_series(1, 3) i");
+
+        client.assertRows(
+                "SELECT CASE WHEN i > 0 THEN EXISTS (SELECT FROM divisors WHERE 12 / divisor > 2) END FROM generate_series(1, 2) i",
+                "t",
+                "t");
+    }
 }

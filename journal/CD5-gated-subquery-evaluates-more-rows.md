@@ -1,0 +1,28 @@
+# CD5: a gated subquery fails for rows that its guard skipped (open)
+
+## Found by
+
+The independent test of the SQL fixes.
+
+## Symptom
+
+`CASE WHEN id > 1 THEN EXISTS (SELECT FROM b WHERE 12 / q > 2) END` gives 22012 if a row after the first match has `q = 0`.
+PostgreSQL and the code before the gate of [KQ5](KQ5-unguarded-subqueries.md) answer. Of 4,183 generated statements on such data, 59 newly
+fail, 13 of them without `EXISTS`.
+
+## Cause
+
+In a branch that is taken, the subquery has the plan that it has without `CASE`, where this example always failed. A guard's nested loop
+stopped at the first match, and a guarded conjunct ran after the others.
+
+## Fix
+
+None was tried. Keeping the guards of a subquery without joins might restore the example.
+
+## Test
+
+`SqlDifferenceTest.conditionalExistsStopsAtItsFirstMatch` is expected to fail.
+
+## Cost
+
+None.
