@@ -116,7 +116,7 @@ final class QueryTracker {
             query.awaitsWritableTable = error.equals(Timeouts.UNWRITABLE_TABLE_ERROR);
             queriesAwaitingReplica.add(query);
         } else {
-            SqlError cause = lacksReplica ? Timeouts.PLAN_TIMEOUT_ERROR : error;
+            SqlError cause = lacksReplica && !query.awaitsWritableTable ? Timeouts.PLAN_TIMEOUT_ERROR : error;
             channel.sendCommand(new Command.EndTicket(query.ticketId, cause));
             endQuery(query, new CoordinatorEffect.QueryEnded(queryId, cause));
         }

@@ -35,7 +35,7 @@ public final class Timeouts {
 
     public static final SqlError PLAN_TIMEOUT_ERROR = new SqlError(
                     SqlState.IO_ERROR,
-                    "no plan with enough live replicas of every shard was found within " + PLAN_TIMEOUT_MILLIS + " ms")
+                    "no plan with a readable replica of every shard was found within " + PLAN_TIMEOUT_MILLIS + " ms")
             .withHint("gangway.shards and gangway.nodes show the unavailable replicas.");
 
     /** How long a coordinator waits for an acknowledgement or a reply before it sends again. */
