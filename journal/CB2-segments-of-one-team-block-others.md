@@ -1,4 +1,4 @@
-# CB2: one team's segments made the inserts of every other team fail
+# CB2: one team's segments made the inserts of every other team fail (partly open)
 
 ## Found by
 
@@ -20,6 +20,7 @@ Stored segments cannot be revoked, so a team below its equal share may exceed th
 ## Test
 
 `FileBacklogTest.acceptsWritesWithinTheShareOfAnotherTeam` failed without the fix.
+`SegmentLimitTest.fifthTeamGetsItsEqualShare` is expected to fail.
 
 ## Cost
 

@@ -167,7 +167,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
 - [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [CB1: while most workers were down, an HTTP write blocked its team's reads](CB1-waiting-write-blocks-reads.md)
-- [CB2: one team's segments made the inserts of every other team fail](CB2-segments-of-one-team-block-others.md)
+- [CB2: one team's segments made the inserts of every other team fail (partly open)](CB2-segments-of-one-team-block-others.md)
 - [CB3: a drain that had waited for a manager trusted an old verification](CB3-waiting-drain-trusts-old-verification.md)
 - [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)

@@ -100,7 +100,7 @@ public final class ForcedRecovery {
 
                     This manager stopped while it caught up after an absence. Its later entries, up to term %s, index %s, are
                     omitted, because workers may have deleted their files. If you have compared a majority of the managers,
-                    and none of the others reaches that position, add --whole-log.""".formatted(lastPosition.term(), lastPosition.index());
+                    and none of the others is beyond that position, add --whole-log.""".formatted(lastPosition.term(), lastPosition.index());
         }
         return recoverableLog == null || selectedLog.hardState().diskStatus().isIncomplete()
                 ? description + MISSING_FILES_WARNING
