@@ -142,6 +142,11 @@ public final class SegmentStore implements AutoCloseable {
                 .toList());
     }
 
+    /** Returns whether the segment has rows that were written without the column {@code columnId}. */
+    public boolean lacksColumn(SegmentId id, int columnId) {
+        return openSegment(id).rowGroups().stream().anyMatch(rowGroup -> !rowGroup.hasChunk(columnId));
+    }
+
     public long getByteCount(SegmentId id) {
         return openSegment(id).file().getByteCount();
     }

@@ -53,6 +53,9 @@ public final class BackupCommand implements Callable<Integer> {
         directory.createEmpty();
         try (SegmentStore store = directory.openSegments()) {
             manifest = copyVersions(connection, manifest, store);
+            manifest = manifest.withTables(manifest.tables().stream()
+                    .map(table -> removeUnusedMissingValues(table, store))
+                    .toList());
         }
         directory.writeManifest(manifest.toBytes());
         try (SegmentStore store = directory.openSegments()) {
@@ -66,6 +69,17 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         System.out.println("Saved " + describeContents(manifest));
+    }
+
+    /** The catalog keeps the value of {@code ADD COLUMN ... DEFAULT} even after it has been erased from every row. */
+    private static BackupTable removeUnusedMissingValues(BackupTable table, SegmentStore store) {
+        try {
+            return table.retainMissingValues(
+                    columnId -> listSegments(table).stream().anyMatch(id -> store.lacksColumn(id, columnId)));
+        } catch (UnreadableSegmentException _) {
+            // SavedTable.verifyRows reports the damage.
+            return table;
+        }
     }
 
     static String describeContents(BackupManifest manifest) {

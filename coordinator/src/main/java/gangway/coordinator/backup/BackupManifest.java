@@ -112,7 +112,11 @@ public record BackupManifest(
     }
 
     public BackupManifest withoutSegments() {
-        return new BackupManifest(schemas, Lists.transform(tables, BackupTable::withoutSegments), views, teams, users);
+        return withTables(Lists.transform(tables, BackupTable::withoutSegments));
+    }
+
+    public BackupManifest withTables(List<BackupTable> newTables) {
+        return new BackupManifest(schemas, newTables, views, teams, users);
     }
 
     /**

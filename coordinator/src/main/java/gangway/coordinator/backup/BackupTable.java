@@ -6,10 +6,12 @@ import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Table;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** A table as a {@link BackupManifest} stores it. A restore ignores {@code statistics}, which only 0.4.0 and earlier wrote. */
 public record BackupTable(
@@ -40,6 +42,30 @@ public record BackupTable(
                 shard -> new ShardSegments(table.writes().listSegments(shard), List.of()));
         return new BackupTable(
                 table.definition(), table.attributes(), shards, table.writes().getRowCount(), Map.of());
+    }
+
+    /** Returns this table with a missing value in only those columns whose id matches {@code isUsed}. */
+    public BackupTable retainMissingValues(IntPredicate isUsed) {
+        List<ColumnDefinition> columns = definition.columns().stream()
+                .map(column -> column.missingValue() == null || isUsed.test(column.id())
+                        ? column
+                        : new ColumnDefinition(
+                                column.id(),
+                                column.name(),
+                                column.type(),
+                                column.isNullable(),
+                                column.defaultSql(),
+                                null))
+                .toList();
+        TableDefinition newDefinition = new TableDefinition(
+                definition.id(),
+                definition.name(),
+                columns,
+                definition.distribution(),
+                definition.schemaVersion(),
+                definition.nextColumnId(),
+                definition.clusterKeys());
+        return new BackupTable(newDefinition, attributes, shards, rowCount, statistics);
     }
 
     /** Returns what the server needs to recreate the table. */
