@@ -173,6 +173,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
 - [CC4: an empty PyArrow file to which fastparquet had appended was refused](CC4-append-to-an-empty-file.md)
 - [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
+- [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)

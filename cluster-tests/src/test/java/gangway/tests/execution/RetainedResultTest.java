@@ -4,6 +4,7 @@ import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.tests.fixture.GangwayCommand;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,34 @@ class RetainedResultTest extends ExecutionTestBase {
                             .toArray())
                     .isEqualTo(
                             IntStream.rangeClosed(1, ExecutionCluster.ROW_COUNT).toArray());
+        }
+    }
+
+    @Test
+    void resultIsNotGoneWhileItsUnreachableHolderHasALease() throws Exception {
+        stopNode("coordinator-1");
+        try (FaultyProxy proxy = new FaultyProxy(nodes.getNode("coordinator-1").port(), new AtomicReference<>())) {
+            ProcessBuilder command =
+                    GangwayCommand.prepareGangway("cluster", "start", "--directory", nodes.getDirectory());
+            command.environment().put("GANGWAY_ADVERTISE", FaultyProxy.HOST);
+            GangwayCommand.runProcess(command).requireSuccess();
+            long ticketId = submitRead(ExecutionCluster.CHECKSUM_SQL);
+            waitForSuccess(ticketId);
+            String path = "/v1/queries/" + ticketId + "/result";
+
+            proxy.setDiscardsTraffic(true);
+            assertThat(nodes.sendHttp(0, TEAM, "GET", path, "").statusCode()).isEqualTo(503);
+
+            proxy.setDiscardsTraffic(false);
+            proxy.closeConnections();
+            assertThat(nodes.sendHttp(0, TEAM, "GET", path, "").statusCode()).isEqualTo(200);
+
+            nodes.killNode("coordinator-1");
+            assertThat(nodes.sendHttp(0, TEAM, "GET", path, "").statusCode()).isEqualTo(410);
+        } finally {
+            if (nodes.getNode("coordinator-1").findProcess().isPresent()) {
+                nodes.killNode("coordinator-1");
+            }
         }
     }
 

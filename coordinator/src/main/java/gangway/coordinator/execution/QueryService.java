@@ -204,6 +204,11 @@ public final class QueryService implements AutoCloseable {
         return services.resultTransfer().openResult(ticket);
     }
 
+    /** Like {@link #openResult}, but throws 57P03 if a live coordinator that may have the result stays unreachable. */
+    public @Nullable TicketResult awaitResult(Ticket ticket) {
+        return services.resultTransfer().awaitResult(ticket);
+    }
+
     /** Asks a worker for its own counters. The future fails if the worker does not answer within 2 s. */
     public CompletableFuture<WorkerStatus> fetchWorkerStatus(Worker worker) {
         return services.workers().fetchStatus(worker);

@@ -160,7 +160,7 @@ final class TicketResource {
     }
 
     private TicketResult openResult(Ticket ticket) {
-        TicketResult result = queries.openResult(ticket);
+        TicketResult result = queries.awaitResult(ticket);
         if (result == null) {
             throw new HttpException(
                     HTTP_GONE,

@@ -1,5 +1,6 @@
 package gangway.coordinator.result;
 
+import com.google.common.base.Throwables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadResult;
@@ -14,8 +15,10 @@ import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -29,6 +32,7 @@ public final class ResultTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(ResultTransfer.class);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     /** Asks a coordinator to copy a result from the sender. The reply is the request. */
     record CopyResult(RetainedResults.Key key, String team) {}
@@ -60,6 +64,47 @@ public final class ResultTransfer {
         } catch (SqlException _) {
             return null;
         }
+    }
+
+    /**
+     * Like {@link #openResult}, but returns null only if no coordinator with a lease has the result. Retries while one is
+     * unreachable, and throws 57P03 after {@link #READ_TIMEOUT}.
+     */
+    @Nullable
+    public TicketResult awaitResult(Ticket ticket) {
+        if (ticket.writtenRowCount() != null) {
+            return openResult(ticket);
+        }
+        long deadlineMillis = NodeTimer.readClockMillis() + READ_TIMEOUT.toMillis();
+        while (true) {
+            ChunkFetcher fetcher = new ChunkFetcher(ticket);
+            try {
+                return new TicketResult(fetcher);
+            } catch (SqlException exception) {
+                if (fetcher.unreachableAddresses.isEmpty() || !mayHaveLease(fetcher.unreachableAddresses)) {
+                    return null;
+                }
+                if (NodeTimer.readClockMillis() >= deadlineMillis) {
+                    throw new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "the result of ticket %s may be on the unreachable coordinators at %s"
+                                    .formatted(ticket.ticketId(), fetcher.unreachableAddresses),
+                            exception);
+                }
+                Blocking.sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    /** Returns whether a coordinator at one of {@code addresses} has a lease, or true if the managers do not answer. */
+    private boolean mayHaveLease(Set<NodeAddress> addresses) {
+        return Blocking.awaitFuture(controlPlane
+                .listLiveCoordinators()
+                .thenApply(coordinators -> coordinators.stream()
+                        .map(coordinator ->
+                                NodeAddress.parse(coordinator.identity().address()))
+                        .anyMatch(addresses::contains))
+                .completeOnTimeout(true, LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /** Starts with the newest results, which their clients are least likely to have read. */
@@ -124,6 +169,7 @@ public final class ResultTransfer {
     /** Reads from the coordinator that ran a ticket, and continues at another that has a copy if that one fails. */
     private final class ChunkFetcher implements IntFunction<RetainedResults.Chunk> {
         private final RetainedResults.Key key;
+        private final Set<NodeAddress> unreachableAddresses = new HashSet<>();
         private NodeAddress holder;
 
         ChunkFetcher(Ticket ticket) {
@@ -136,12 +182,12 @@ public final class ResultTransfer {
         @Override
         public RetainedResults.Chunk apply(int pageIndex) {
             try {
-                return fetchChunk(holder, key, pageIndex);
+                return fetchChunkFrom(holder, pageIndex);
             } catch (SqlException failure) {
                 for (NodeAddress candidate : listCoordinators(_ -> true)) {
                     try {
                         if (!candidate.equals(holder)) {
-                            RetainedResults.Chunk chunk = fetchChunk(candidate, key, pageIndex);
+                            RetainedResults.Chunk chunk = fetchChunkFrom(candidate, pageIndex);
                             holder = candidate;
                             return chunk;
                         }
@@ -150,6 +196,18 @@ public final class ResultTransfer {
                     }
                 }
                 throw failure;
+            }
+        }
+
+        private RetainedResults.Chunk fetchChunkFrom(NodeAddress address, int pageIndex) {
+            try {
+                return fetchChunk(address, key, pageIndex);
+            } catch (SqlException exception) {
+                // Only a reply fails the request with a SqlException.
+                if (!(Throwables.getRootCause(exception) instanceof SqlException)) {
+                    unreachableAddresses.add(address);
+                }
+                throw exception;
             }
         }
     }
