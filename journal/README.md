@@ -172,6 +172,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
 - [CC4: an empty PyArrow file to which fastparquet had appended was refused](CC4-append-to-an-empty-file.md)
+- [CE1: a coordinator that reaches no worker keeps its HTTP tickets (partly open)](CE1-coordinator-without-workers.md)
 - [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
 - [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)

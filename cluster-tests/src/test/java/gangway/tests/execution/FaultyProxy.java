@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,11 +16,13 @@ final class FaultyProxy implements AutoCloseable {
     static final String HOST = "127.0.0.2";
 
     private static final int HANDSHAKE_BYTES = 36 + HOST.length();
+    private static final int HANDSHAKE_PORT_OFFSET = 32;
 
     private final ServerSocket listener;
     private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
     private final AtomicReference<String> discardedText;
     private volatile boolean discardsTraffic;
+    private volatile int rejectedNodePort;
 
     /** The first message between two workers that contains {@code discardedText} is lost, which resets it to null. */
     FaultyProxy(int port, AtomicReference<String> discardedText) throws IOException {
@@ -30,6 +33,11 @@ final class FaultyProxy implements AutoCloseable {
 
     void setDiscardsTraffic(boolean discards) {
         discardsTraffic = discards;
+    }
+
+    /** Closes each new connection from the node that listens on {@code nodePort}, or from none if it is 0. */
+    void setRejectedNodePort(int nodePort) {
+        rejectedNodePort = nodePort;
     }
 
     void closeConnections() throws IOException {
@@ -62,6 +70,10 @@ final class FaultyProxy implements AutoCloseable {
             // A worker's handshake names HOST as its address.
             byte[] handshake = client.getInputStream().readNBytes(HANDSHAKE_BYTES);
             boolean isBetweenWorkers = new String(handshake, ISO_8859_1).endsWith(HOST);
+            if (handshake.length == HANDSHAKE_BYTES
+                    && ByteBuffer.wrap(handshake).getInt(HANDSHAKE_PORT_OFFSET) == rejectedNodePort) {
+                client.close();
+            }
             server.getOutputStream().write(handshake);
             Thread.startVirtualThread(() -> forwardBytes(server, client, isBetweenWorkers));
             forwardBytes(client, server, isBetweenWorkers);

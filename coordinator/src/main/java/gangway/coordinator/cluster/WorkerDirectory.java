@@ -60,6 +60,17 @@ public final class WorkerDirectory {
         return endpoint.request(getAddress(worker), new WorkerStatus.Request(), WorkerStatus.class, STATUS_TIMEOUT);
     }
 
+    /** Returns whether any live worker answers within {@link #STATUS_TIMEOUT}. Blocks until the first one does. */
+    public boolean isAnyWorkerReachable() {
+        CompletableFuture<Boolean> isReachable = new CompletableFuture<>();
+        CompletableFuture<?>[] probes = catalog.get().workers().stream()
+                .filter(Worker::isAlive)
+                .map(worker -> fetchStatus(worker).thenRun(() -> isReachable.complete(true)))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(probes).whenComplete((_, _) -> isReachable.complete(false));
+        return Blocking.awaitFuture(isReachable);
+    }
+
     /** Completes with those of {@code files} that the worker finds missing or damaged, or with none if it does not answer. */
     public CompletableFuture<List<FileId>> findLostFiles(int workerIndex, List<FileId> files) {
         Worker worker = catalog.get().getWorker(workerIndex);

@@ -179,7 +179,7 @@ public final class HttpApiServer implements AutoCloseable {
                         .getBytes(UTF_8));
     }
 
-    /** The coordinator is ready if it can commit a command and the cluster has a worker. */
+    /** The coordinator is ready if it can commit a command and reach a live worker. */
     private void sendHealth(HttpExchange exchange) throws IOException {
         if (queries.getDrainStart().isDone()) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is draining");
@@ -189,6 +189,9 @@ public final class HttpApiServer implements AutoCloseable {
                         .length
                 == 0) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster has no live worker");
+        }
+        if (!queries.getWorkers().isAnyWorkerReachable()) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the coordinator cannot reach any live worker");
         }
         Responses.sendJson(
                 exchange, HTTP_OK, Responses.MAPPER.createObjectNode().put("status", "ready"));
