@@ -175,6 +175,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CE1: a coordinator that reaches no worker keeps its HTTP tickets (partly open)](CE1-coordinator-without-workers.md)
 - [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
 - [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
+- [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)

@@ -95,6 +95,28 @@ final class LargeCommitTest {
     }
 
     @Test
+    void announcesTheSizeOfACommitOnlyOnceItIsPermitted() {
+        long requestId = first.controller.allocateId();
+        first.performEffects(first.controller.commitTransaction(requestId, LARGE_CHANGES, List.of()));
+
+        assertThat(listMessages(first.controller.onTick(cluster.getNowMillis())))
+                .singleElement()
+                .isInstanceOfSatisfying(ManagerMessage.Renewal.class, renewal -> {
+                    assertThat(renewal.largeCommitId()).isEqualTo(requestId);
+                    assertThat(renewal.largeCommitBytes()).isZero();
+                });
+
+        List<ManagerMessage> messages = listMessages(first.controller.onMessage(
+                "leader",
+                new CoordinatorMessage.RenewalReply("leader", null, null, Long.MAX_VALUE, requestId),
+                cluster.getNowMillis()));
+
+        assertThat(messages).hasExactlyElementsOfTypes(ManagerMessage.Renewal.class, CommandBatch.class);
+        assertThat(((ManagerMessage.Renewal) messages.getFirst()).largeCommitBytes())
+                .isGreaterThan(9 << 20);
+    }
+
+    @Test
     void lostCoordinatorGivesUpItsTurn() {
         first.canReceive = false;
         first.performEffects(startCommit(first, LARGE_CHANGES));
@@ -166,6 +188,10 @@ final class LargeCommitTest {
     private static List<CoordinatorEffect> startCommit(
             ControlFixture.Coordinator coordinator, List<CatalogChange> changes) {
         return coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, List.of());
+    }
+
+    private static List<ManagerMessage> listMessages(List<CoordinatorEffect> effects) {
+        return Lists.transform(effects, effect -> ((CoordinatorEffect.SendToManager) effect).message());
     }
 
     private static List<CatalogChange> createChanges(int byteCount) {

@@ -215,7 +215,7 @@ public final class CoordinatorController {
             case CoordinatorMessage.CatalogReply reply -> onCatalogReply(reply, nowMillis);
             case CoordinatorMessage.RenewalReply reply -> {
                 channel.onRenewalReply(sender, reply, nowMillis);
-                requests.onCommitPermitted(reply.permittedCommitId());
+                requests.onCommitPermitted(reply.permittedCommitId(), nowMillis);
                 if (reply.health() != null) {
                     effects.add(new CoordinatorEffect.HealthUpdated(reply.health()));
                 }

@@ -103,9 +103,15 @@ final class ManagerChannel {
         long requestId = commit == null ? 0 : commit.requestId();
         if (requestId != largeCommitId) {
             largeCommitId = requestId;
-            largeCommitBytes = commit == null ? 0 : CommandBatch.estimateBytes(commit);
+            largeCommitBytes = 0;
             nextRenewalAtMillis = Long.MIN_VALUE;
         }
+    }
+
+    /** Sends the size of the permitted commit ahead of it, so that every manager extends its heartbeat timeout in time. */
+    void announceCommitSize(long byteCount, long nowMillis) {
+        largeCommitBytes = byteCount;
+        sendRenewal(nowMillis);
     }
 
     void sendToLeader(ManagerMessage message) {

@@ -62,7 +62,7 @@ final class RequestTracker {
         }
     }
 
-    void onCommitPermitted(long requestId) {
+    void onCommitPermitted(long requestId, long nowMillis) {
         Command.CommitTransaction commit = largeCommits.get(requestId);
         if (commit == null || pendingCommands.containsKey(requestId)) {
             return;
@@ -71,6 +71,7 @@ final class RequestTracker {
         if (refuseIfTooLarge(commit)) {
             removeLargeCommit(requestId);
         } else {
+            channel.announceCommitSize(CommandBatch.estimateBytes(commit), nowMillis);
             sendRequest(requestId, commit);
         }
     }

@@ -24,7 +24,7 @@ public sealed interface ManagerMessage
      *
      * @param hasEventGap whether events arrived out of order, so that the leader should send them again
      * @param largeCommitId the request id of the coordinator's first unfinished large commit, or 0
-     * @param largeCommitBytes the estimated size of that commit, or 0
+     * @param largeCommitBytes the estimated size of that commit once the leader has permitted it, otherwise 0
      */
     record Renewal(
             CoordinatorIdentity identity,
