@@ -15,13 +15,13 @@ rows. Also, `current_setting` did not see an earlier `set_config` of its own sta
 
 ## Fix
 
-If pruning removes a call with a side effect, the statement fails with 0A000 before anything runs. In a statement that calls
-`set_config`, the planner replaces `current_setting` by a volatile form.
+If pruning removes a call with a side effect, the statement fails with 0A000 before anything runs. Making `current_setting` volatile in a statement
+that calls `set_config` caused [CF1](CF1-setting-read-too-late.md), and was undone.
 
 Running the unused call was not built. The physical planner prunes as well, and a filter that stayed above the call, where
 PostgreSQL moves it below, would terminate sessions that the statement does not select.
 
-An unused `pg_sleep` is still dropped, and a query of several rows evaluates one column at a time. The manual lists both.
+An unused `pg_sleep` is still dropped, and `current_setting` is still folded. The manual lists both.
 
 ## Test
 

@@ -73,6 +73,15 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail("CF2")
+    void runsEachOfTwoEqualCallsOfSetConfig() throws SQLException {
+        client.execute(
+                "SELECT set_config('app.order', 'a', false), set_config('app.order', 'b', false), set_config('app.order', 'a', false)");
+
+        client.assertRows("SHOW app.order", "a");
+    }
+
+    @Test
     @ExpectedToFail("AC1")
     void currentSettingSeesTheSetConfigOfItsOwnRow() throws SQLException {
         client.assertRows(

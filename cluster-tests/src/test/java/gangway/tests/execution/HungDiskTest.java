@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +124,20 @@ final class HungDiskTest {
                             .copyIn("COPY ledger FROM STDIN", new StringReader(rows)))
                     .isEqualTo(300_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "CF3", withExceptions = SQLException.class)
+    void omitsHungDiskOnceAnotherReplicaIsRepaired() throws Exception {
+        Files.createFile(getFaultFile("worker-0"));
+        cluster.executeSql(SET_TIMEOUT, SMALL_INSERT, SMALL_INSERT);
+        Files.createFile(getFaultFile("worker-1"));
+        var _ = ForkJoinPool.commonPool()
+                .schedule(() -> Files.deleteIfExists(getFaultFile("worker-0")), 3, TimeUnit.SECONDS);
+
+        cluster.executeSql("SET statement_timeout = '60s'", SMALL_INSERT);
+
+        assertThat(cluster.queryRows("SELECT count(*) FROM ledger")).containsExactly("300");
     }
 
     @Test

@@ -127,11 +127,6 @@ final class SessionFunctions {
                 .acceptNulls();
         COMMAND_FUNCTIONS.forEach(declaration ->
                 defineServerFunction(library, declaration, Volatility.VOLATILE).setHasSideEffect());
-        // The planner substitutes this in a statement that calls set_config.
-        library.define(
-                        "volatile_current_setting(text,bool?) text",
-                        row -> row.getContext().callServerFunction("current_setting", row.getValues()))
-                .setVolatility(Volatility.VOLATILE);
         library.define("pg_sleep(float8) void", row -> sleepSeconds(row, row.getDouble(0)))
                 .setVolatility(Volatility.VOLATILE);
         library.define(

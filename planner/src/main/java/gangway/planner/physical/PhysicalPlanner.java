@@ -16,13 +16,11 @@ import gangway.plan.node.WindowCall;
 import gangway.plan.node.WindowFrame;
 import gangway.planner.rewrite.LogicalPlan;
 import gangway.planner.rewrite.LogicalRewriter;
-import gangway.planner.rewrite.SideEffects;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.PlanTemplate;
 import gangway.planner.template.WriteTemplate;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.QueryNode;
-import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,24 +41,17 @@ public final class PhysicalPlanner {
      */
     public static PlanTemplate planStatement(
             AnalyzedStatement statement, Bindings bindings, DataLayout layout, boolean assumesColocation) {
-        QueryNode tree = statement.tree();
-        List<Expression> outputs = statement.outputs();
-        if (outputs.stream().anyMatch(SideEffects::changesSetting)
-                || QueryNodes.containsExpression(tree, SideEffects::changesSetting)) {
-            tree = SideEffects.deferSettingReads(tree);
-            outputs = outputs.stream().map(SideEffects::deferSettingReads).toList();
-        }
         Set<Integer> unsharedIds = new HashSet<>();
         PlanContext context;
         Subplan plan;
         do {
             // The rows of an INSERT may be many, and there is nothing to optimize in them.
-            LogicalPlan logicalPlan = tree instanceof QueryNode.Rows rows
+            LogicalPlan logicalPlan = statement.tree() instanceof QueryNode.Rows rows
                     ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows), List.of())
-                    : LogicalRewriter.rewriteQuery(tree, outputs, unsharedIds);
+                    : LogicalRewriter.rewriteQuery(statement.tree(), statement.outputs(), unsharedIds);
             context = new PlanContext(logicalPlan, bindings, layout);
             plan = new RelPlanner(context, new SourcePlanner(context, assumesColocation))
-                    .planExpressions(logicalPlan.root(), outputs);
+                    .planExpressions(logicalPlan.root(), statement.outputs());
         } while (unsharedIds.addAll(context.getSharedQueries().getCheapIds()));
         AnalyzedStatement.Write write = statement.write();
         if (write == null || write.operation() == TableWrite.Operation.INSERT) {

@@ -11,8 +11,8 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
 
-/** Keeps the planner from dropping a call such as {@code set_config}, and from reading a setting before that call. */
-public final class SideEffects {
+/** Keeps the planner from dropping a call such as {@code set_config}. */
+final class SideEffects {
     private SideEffects() {}
 
     /** Throws 0A000 if {@code pruned} lacks a call of {@code original} that has a side effect. */
@@ -25,25 +25,6 @@ public final class SideEffects {
             throw SqlException.createUnsupported("a call of %s whose result the statement does not use"
                     .formatted(droppedNames.iterator().next()));
         }
-    }
-
-    public static boolean changesSetting(Expression expression) {
-        return Expressions.containsNode(
-                expression,
-                node -> node instanceof Call call && call.signature().startsWith("set_config("));
-    }
-
-    /** Replaces {@code current_setting}, which is folded before execution, by its volatile form. */
-    public static Expression deferSettingReads(Expression expression) {
-        return Expressions.rewriteBottomUp(
-                expression,
-                node -> node instanceof Call call && call.getName().equals("current_setting")
-                        ? new Call("volatile_" + call.signature(), call.arguments(), call.type())
-                        : node);
-    }
-
-    public static QueryNode deferSettingReads(QueryNode tree) {
-        return QueryNodes.mapNode(tree, SideEffects::deferSettingReads, SideEffects::deferSettingReads);
     }
 
     private static Multiset<String> countCalls(QueryNode tree) {
