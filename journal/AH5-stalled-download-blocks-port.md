@@ -14,7 +14,7 @@ Nothing read the body, so the server's timer for unfinished requests closed the 
 
 ## Fix
 
-The body of each request other than a `POST` is read first.
+The body of a `GET` is read first. Doing so for every method but `POST` emptied the console's edits of teams, which `MonitoringTest` showed.
 
 ## Test
 

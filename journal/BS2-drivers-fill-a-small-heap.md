@@ -1,4 +1,4 @@
-# BS2: the drivers of concurrent queries filled a small heap
+# BS2: the drivers of concurrent queries filled a small heap (partly open)
 
 ## Found by
 
@@ -24,9 +24,13 @@ drivers of 96 still filled the heap. Above one per 2 MiB, a busy driver without 
 | Those that have spilled | 4 had ended after 100 s, on cores shared with another test | Succeeded |
 | Busy ones without output (chosen) | Succeeded in 34 s | Succeeded |
 
+Those runs had four cores. On 32, the 96 queries stall: 26 had ended after 70 s, one ran out of heap, and workers missed keep-alives. A worker then
+held 650,000 descriptors of spilled pages, about 40 MB that nothing counts. The reservations probably make operators spill tiny pages. No fix was built for that.
+
 ## Test
 
-Both cases of `SpaceShortageTest.finishesQueriesWhoseDriversExceedTheHeap` failed without the fix.
+`SpaceShortageTest.finishesQueriesWhoseDriversExceedTheHeap` failed without the fix. `finishesQueriesWhoseFirstDriversExceedTheHeap` is expected
+to fail. It has 240 queries, because the outcome for 96 depends on the core count.
 
 ## Cost
 

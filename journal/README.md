@@ -155,7 +155,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
 - [BQ6: a later table captured a view's regclass literal (partly open)](BQ6-regclass-literal-captured.md)
 - [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
-- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
+- [BS2: the drivers of concurrent queries filled a small heap (partly open)](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
 - [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
@@ -167,15 +167,15 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
 - [CC4: an empty PyArrow file to which fastparquet had appended was refused](CC4-append-to-an-empty-file.md)
-- [CE1: a coordinator that reaches no worker keeps its HTTP tickets (partly open)](CE1-coordinator-without-workers.md)
-- [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
-- [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
-- [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [CD1: a subquery's gate read a full cross product](CD1-gate-reads-cross-product.md)
 - [CD2: the repair of time literals changed a correct view](CD2-repair-binds-unrelated-literal.md)
 - [CD3: a table that an old view reads captured its regclass literal](CD3-dependency-captures-regclass-literal.md)
 - [CD4: a correct view of 0.4.0 was refused after an upgrade](CD4-readable-view-refused.md)
 - [CD5: a gated subquery fails for rows that its guard skipped (open)](CD5-gated-subquery-evaluates-more-rows.md)
+- [CE1: a coordinator that reaches no worker keeps its HTTP tickets (partly open)](CE1-coordinator-without-workers.md)
+- [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
+- [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
+- [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [CF1: current_setting saw a set_config that PostgreSQL runs later](CF1-setting-read-too-late.md)
 - [CF2: set_config is skipped under EXISTS, and equal calls run once (open)](CF2-merged-or-dropped-set-config.md)
 - [CF3: a write waits for a hung disk after another replica was repaired (open)](CF3-write-keeps-its-required-replicas.md)

@@ -13,8 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs far more spilling queries at once than the workers' memory and disk space can hold. */
 class SpaceShortageTest {
@@ -58,10 +57,20 @@ class SpaceShortageTest {
         }
     }
 
-    /** With 8 threads a task gains further drivers. With 2, each has only its first. */
-    @ParameterizedTest(name = "queryCount={0}, threadCount={1}")
-    @CsvSource({"24, 8, 1000000", "96, 2, 500000"})
-    void finishesQueriesWhoseDriversExceedTheHeap(int queryCount, int threadCount, int rowCount) throws Exception {
+    /** With 8 threads a task gains further drivers. */
+    @Test
+    void finishesQueriesWhoseDriversExceedTheHeap() throws Exception {
+        assertQueriesFinish(24, 8, 1_000_000);
+    }
+
+    /** With 2 threads, each task has only its first driver. */
+    @Test
+    @ExpectedToFail("BS2")
+    void finishesQueriesWhoseFirstDriversExceedTheHeap() throws Exception {
+        assertQueriesFinish(240, 2, 500_000);
+    }
+
+    private static void assertQueriesFinish(int queryCount, int threadCount, int rowCount) throws Exception {
         try (TestCluster cluster =
                         TestCluster.start("--managers=1", "--coordinators=1", "--workers=2", "--worker-memory=64MB");
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

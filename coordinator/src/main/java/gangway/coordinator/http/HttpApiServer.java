@@ -114,7 +114,7 @@ public final class HttpApiServer implements AutoCloseable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         exchange.getResponseHeaders().set("Cache-Control", "no-store");
         exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        if (!exchange.getRequestMethod().equals("POST")) {
+        if (exchange.getRequestMethod().equals("GET")) {
             // While a body is unread, maxReqTime applies to the response too.
             exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
         }
