@@ -1,4 +1,4 @@
-# CD2: the repair of time literals changed a correct view
+# CD2: the repair of time literals changed a correct view (partly open)
 
 ## Found by
 
@@ -19,7 +19,7 @@ of two calls of one function. A view that is invalid without the repair needs no
 
 ## Test
 
-`AnalyzerTest.bindsAnEqualLocalTimeOnlyInARepeatedExpression`.
+`AnalyzerTest.bindsAnEqualLocalTimeOnlyInARepeatedExpression` failed without the fix. `keepsTwoWrittenLiteralsThatLookLikeARepetition` is expected to fail.
 
 ## Cost
 

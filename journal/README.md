@@ -168,7 +168,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
 - [CC4: an empty PyArrow file to which fastparquet had appended was refused](CC4-append-to-an-empty-file.md)
 - [CD1: a subquery's gate read a full cross product](CD1-gate-reads-cross-product.md)
-- [CD2: the repair of time literals changed a correct view](CD2-repair-binds-unrelated-literal.md)
+- [CD2: the repair of time literals changed a correct view (partly open)](CD2-repair-binds-unrelated-literal.md)
 - [CD3: a table that an old view reads captured its regclass literal](CD3-dependency-captures-regclass-literal.md)
 - [CD4: a correct view of 0.4.0 was refused after an upgrade](CD4-readable-view-refused.md)
 - [CD5: a gated subquery fails for rows that its guard skipped (open)](CD5-gated-subquery-evaluates-more-rows.md)

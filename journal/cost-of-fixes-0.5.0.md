@@ -14,5 +14,8 @@ The full close ran alternately on 0.4.0 (3e01579a) and on the fixed code, on an 
 
 The difference is within the spread of the runs. In the third series, the managers' peak memory rose from 143-167 MiB to 187-246 MiB. Each bug's file has its costs in availability, formats and protocol.
 
+At 1dc3d031, `bin/test` took 81 minutes on two cores, with processes that saw 24 GiB. Their resident memory was sampled every 3 s, and reached
+9 GiB. Only one case of `StorageLimitTest` failed, because it assumed a manager's heap of 4 GiB. It now sets that heap.
+
 At 63a6b06f, `bin/test-faults reclaim` found no violation. Threads were free on the workers after at most 0.23 s with kills, and
 6.35 s with pauses. In `peak --pairs 2`, the median ratio of p99 with and without the kill was 1.00. `soak` passed at 73b809fd.

@@ -157,6 +157,16 @@ final class AnalyzerTest {
     }
 
     @Test
+    @ExpectedToFail("CD2")
+    void keepsTwoWrittenLiteralsThatLookLikeARepetition() {
+        String sql = "SELECT least(now(), '2024-02-01') = least(now(), '2024-02-01 00:00:00-08')";
+        ViewDefinition view = createView(new QualifiedName("public", "report"), sql, DataType.BOOLEAN, Map.of());
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation).querySql())
+                .isEqualTo(sql);
+    }
+
+    @Test
     void acceptsAnUnboundKeyThatOtherKeysDetermine() {
         String sql = "SELECT (SELECT d > '2024-02-01') FROM t GROUP BY d, (SELECT d > 'today')";
         ViewDefinition view = createView(new QualifiedName("public", "report"), sql, DataType.BOOLEAN, Map.of(2, "d"));
