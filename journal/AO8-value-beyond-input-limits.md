@@ -1,4 +1,4 @@
-# AO8: one value beyond the limits of input failed a whole restore
+# AO8: one value beyond the limits of input failed a whole restore (partly open)
 
 ## Found by
 
@@ -21,6 +21,7 @@ Such a table itself still cannot be restored. The limit on elements bounds a coo
 ## Test
 
 `BackupLimitsTest.namesATableWithAValueBeyondTheLimitsOfInput` failed without the fix.
+`restoresAnArrayBeyondTheLimitOfInput` is expected to fail.
 
 ## Cost
 

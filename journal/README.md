@@ -138,7 +138,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [AO5: after a full disk, a line of the audit log was joined to a fragment](AO5-partial-audit-line.md)
 - [AO6: after a clock step, a forced recovery deleted the files of lost writes](AO6-clock-step-skips-quarantine.md)
 - [AO7: a failed forced recovery left a manager that overwrote the majority's commits](AO7-failed-recovery-overwrites-commits.md)
-- [AO8: one value beyond the limits of input failed a whole restore](AO8-value-beyond-input-limits.md)
+- [AO8: one value beyond the limits of input failed a whole restore (partly open)](AO8-value-beyond-input-limits.md)
 - [AO9: a recovery from an old copy that had run without workers deleted the files of lost writes](AO9-unreported-loss-skips-quarantine.md)
 - [BD1: DROP NODE of a move's dead destination also removed its source](BD1-drop-of-a-destination-ends-the-move.md)
 - [BL1: EXPLAIN ANALYZE of a query that reads no row did not start a table's guard](BL1-explain-analyze-starts-no-guard.md)

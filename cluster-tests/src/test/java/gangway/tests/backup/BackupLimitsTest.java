@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupLimitsTest {
     @TempDir
@@ -81,6 +82,22 @@ class BackupLimitsTest {
             assertFailure(runCommand("restore", cluster, "admin", directory), "[public.long_array]");
             assertThat(cluster.queryRows("SELECT cardinality(numbers) FROM intact"))
                     .containsExactly("2000000");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "AO8", withExceptions = AssertionError.class)
+    void restoresAnArrayBeyondTheLimitOfInput() throws Exception {
+        try (TestCluster cluster = startCluster("256m", "--worker-memory", "1g")) {
+            cluster.executeSql(
+                    "CREATE TABLE long_array AS SELECT array_agg(n) AS numbers FROM generate_series(1, 2100000) n");
+
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP TABLE long_array");
+            runCommand("restore", cluster, "admin", directory).requireSuccess();
+
+            assertThat(cluster.queryRows("SELECT cardinality(numbers) FROM long_array"))
+                    .containsExactly("2100000");
         }
     }
 
