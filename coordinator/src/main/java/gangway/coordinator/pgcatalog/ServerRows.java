@@ -1,5 +1,7 @@
 package gangway.coordinator.pgcatalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
@@ -9,6 +11,7 @@ import gangway.control.catalog.User;
 import gangway.coordinator.activity.SessionActivity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.SettingValue;
 import gangway.expression.value.TimeZones;
 import gangway.sql.syntax.SqlText;
 import java.time.Instant;
@@ -138,11 +141,16 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listSettings(CatalogObjects objects) {
-        return Stream.of(Setting.values())
-                .map(setting -> new CatalogRow()
-                        .set("name", setting.getSqlName())
-                        .set("setting", objects.request().settings().apply(setting.getSqlName()))
-                        .set("boot_val", setting.getDefaultValue()));
+        return Stream.of(Setting.values()).map(setting -> {
+            String name = setting.getSqlName();
+            String value = requireNonNull(objects.request().settings().apply(name));
+            boolean isDuration = Setting.DURATIONS.contains(setting);
+            return new CatalogRow()
+                    .set("name", name)
+                    .set("setting", isDuration ? Long.toString(new SettingValue(name, value).parseMillis()) : value)
+                    .set("unit", isDuration ? "ms" : null)
+                    .set("boot_val", setting.getDefaultValue());
+        });
     }
 
     static Stream<CatalogRow> listRoles(CatalogObjects objects) {

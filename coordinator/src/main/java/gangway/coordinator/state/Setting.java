@@ -77,6 +77,9 @@ public enum Setting {
             STANDARD_CONFORMING_STRINGS,
             TIME_ZONE);
 
+    public static final ImmutableSet<Setting> DURATIONS = Sets.immutableEnumSet(
+            IDLE_IN_TRANSACTION_SESSION_TIMEOUT, LOCK_TIMEOUT, STATEMENT_TIMEOUT, TRANSACTION_TIMEOUT);
+
     static final String REPEATABLE_READ = "repeatable read";
 
     private static final int MAX_APPLICATION_NAME_LENGTH = 63;

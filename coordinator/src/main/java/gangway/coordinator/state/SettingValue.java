@@ -53,7 +53,7 @@ public record SettingValue(String name, String text) {
                 .contains(parseChoice("on", "off", "true", "false", "yes", "no", "1", "0"));
     }
 
-    long parseMillis() {
+    public long parseMillis() {
         Matcher matcher = DURATION.matcher(text);
         if (matcher.matches()) {
             long unitMillis = requireNonNull(MILLIS_BY_UNIT.get(requireNonNullElse(matcher.group(2), "ms")));
