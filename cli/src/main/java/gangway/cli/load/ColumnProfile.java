@@ -188,10 +188,10 @@ final class ColumnProfile {
 
     /** Returns whether the codec of {@code type} reads every value as it stands, without loss. */
     boolean isCanonicalFor(DataType type) {
-        // A codec would read six digits as yymmdd, which is a guess.
+        // A codec would read six digits as yymmdd, which is a guess. A text profile has not observed all values.
         boolean isGuessOrLossy = switch (type.kind()) {
-            case DATE -> hasTime || kind == Kind.NUMBER;
-            case TIMESTAMP, TIMESTAMPTZ -> kind == Kind.NUMBER || type.precision() != DataType.UNSPECIFIED;
+            case DATE -> hasTime || kind != Kind.DATE;
+            case TIMESTAMP, TIMESTAMPTZ -> kind != Kind.DATE || type.precision() != DataType.UNSPECIFIED;
             case TIME, INTERVAL -> true;
             case SMALLINT, INTEGER, BIGINT -> hasFloat;
             case REAL -> maxIntegerDigitCount + maxPointScale > REAL_DIGITS;

@@ -264,16 +264,24 @@ final class CsvFile implements SourceFile {
                         ? options.decimalMark
                         : profile.decimalMarks.chooseConvention(findPreferredMarks(fieldIndex, type), "--decimal-mark");
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                options.dateOrder != null
-                        ? options.dateOrder.toStatedConvention()
-                        : profile.dateOrders.chooseConvention(
-                                findSharedConventions(
-                                        DateOrder.class, findSameColumns(fieldIndex), other -> other.dateOrders),
-                                "--date-order");
+                options.dateOrder != null ? options.dateOrder.toStatedConvention() : inferDateConvention(fieldIndex);
             default -> null;
         };
         return new FieldConverter(
                 target, convention, !DecimalMark.COMMA.equals(convention) && profile.isCanonicalFor(type), context);
+    }
+
+    private Convention inferDateConvention(int fieldIndex) throws LoadException {
+        ColumnProfile profile = profiles.get(fieldIndex);
+        Set<DateOrder> preferred =
+                findSharedConventions(DateOrder.class, findSameColumns(fieldIndex), other -> other.dateOrders);
+        DateOrder order = profile.dateOrders.chooseConvention(preferred, "--date-order");
+        if (profile.needsValues()) {
+            return order;
+        }
+        // The profile omits later values, which may be ambiguous.
+        Set<DateOrder> candidates = profile.dateOrders.getCandidates(preferred);
+        return text -> DateOrder.normalizeUnambiguousText(text, candidates);
     }
 
     /**

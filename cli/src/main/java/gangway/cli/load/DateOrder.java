@@ -2,6 +2,8 @@ package gangway.cli.load;
 
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.ValueErrors;
+import java.util.Collection;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,15 @@ enum DateOrder implements Convention {
             return date.group(3) + "-" + date.group(2) + "-"
                     + DateTimes.completeTwoDigitYear(Integer.parseInt(date.group(1))) + date.group(4);
         };
+    }
+
+    /** Returns the reading of {@code text} that all of {@code orders} share, and throws if they differ. */
+    static @Nullable String normalizeUnambiguousText(String text, Collection<DateOrder> orders) {
+        String reading = orders.iterator().next().normalizeText(text);
+        if (!orders.stream().allMatch(order -> Objects.equals(order.normalizeText(text), reading))) {
+            throw ValueErrors.createInvalidParameter("this date needs --date-order");
+        }
+        return reading;
     }
 
     @Override

@@ -24,7 +24,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -132,11 +131,7 @@ final class FieldConverter {
     }
 
     private static @Nullable String normalizeUnambiguousDate(String text) {
-        String reading = DateOrder.YMD.normalizeText(text);
-        if (!Arrays.stream(DateOrder.values()).allMatch(order -> Objects.equals(order.normalizeText(text), reading))) {
-            throw ValueErrors.createInvalidParameter("this date needs --date-order");
-        }
-        return reading;
+        return DateOrder.normalizeUnambiguousText(text, List.of(DateOrder.values()));
     }
 
     /** Returns the most fractional digits that {@code type} holds. */

@@ -203,6 +203,8 @@ class SourceFileTest {
             2024-01-31 10:00:00 +02:00~2024-01-31 10:00 Europe/Berlin | TIMESTAMPTZ | 2024-01-31 08:00:00+00 / 2024-01-31 09:00:00+00
             -infinity~2024-01-01T1030~2024-01-01 10:00 Europe/London | TIMESTAMP | -infinity / 2024-01-01 10:30:00 / 2024-01-01 10:00:00
             2024-01-01T0000~20240102~infinity~5000000-01-01 | DATE | 2024-01-01 / 2024-01-02 / infinity / 5000000-01-01
+            13/02/2024~infinity~03/02/2024 | DATE | 2024-02-13 / infinity / 2024-02-03
+            20240131~2024-02-01~2 Feb 2024~NULL | DATE | 2024-01-31 / 2024-02-01 / 2024-02-02 / \\N
             0.10000000000000001 | DOUBLE | 0.1
             2024-01-31 23:59:59.9999999 | TIMESTAMP | 2024-01-31 23:59:59.999999
             """)
@@ -229,6 +231,10 @@ class SourceFileTest {
             2024-01-01T1030 | DATE | cannot hold the time of day
             2024-01-02 103000 | DATE | cannot hold the time of day
             2024-01-31 10:00+02 | TIMESTAMP | cannot hold an offset
+            20240131~2024-02-01~2024-02-02 10:30:00 | DATE | cannot hold the time of day
+            20240131~2024-02-01 10:00:00~2024-02-01 10:00:00+02 | TIMESTAMP | cannot hold an offset
+            20240131~2024-02-01~03/02/2024 | DATE | needs --date-order
+            2024-02-01~infinity~03/02/2024 | DATE | needs --date-order
             """)
     void refusesCsvValueThatTheTableWouldChange(String lines, TypeKind kind, String expectedMessage) {
         assertThatThrownBy(() -> convertCsvValues(lines, kind)).hasMessageContainingAll("data.csv", expectedMessage);
@@ -238,6 +244,14 @@ class SourceFileTest {
         return formatRows(
                 openFile(writeFile("v\n" + lines.replace('~', '\n')), null),
                 List.of(new CopyColumn("v", DataType.of(kind), true)));
+    }
+
+    @Test
+    void appliesTheDateOrderAfterACompactDate() throws IOException {
+        SourceFile file = openFile(writeFile("v\n20240131\n2024-02-01\n03/02/2024\n"), "--date-order=DMY");
+
+        assertThat(formatRows(file, List.of(new CopyColumn("v", DataType.DATE, true))))
+                .endsWith(" / 2024-01-31 / 2024-02-01 / 2024-02-03");
     }
 
     @Test
