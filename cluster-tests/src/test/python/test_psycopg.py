@@ -66,6 +66,18 @@ def test_binary_parameter_and_result(value):
         assert connection.execute("SELECT %b", [value], binary=True, prepare=True).fetchone() == (value,)
 
 
+@pytest.mark.parametrize("copy_format", ["binary", "text"])
+@pytest.mark.parametrize("row_count", [0, 1, 3])
+def test_copy_sends_one_message_per_row(copy_format, row_count):
+    query = f"SELECT n, 'x'::text FROM generate_series(1, {row_count}) n ORDER BY n"
+    with (
+        psycopg.connect() as connection,
+        connection.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT {copy_format})") as copy,
+    ):
+        copy.set_types(["int4", "text"])
+        assert list(copy.rows()) == [(n + 1, "x") for n in range(row_count)]
+
+
 def test_nested_transaction_rolls_back_alone():
     with psycopg.connect() as connection:
         connection.execute("CREATE TABLE nested (id int, label text)")

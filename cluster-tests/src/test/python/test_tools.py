@@ -17,6 +17,20 @@ def connection(schema):
         yield opened
 
 
+@pytest.mark.parametrize(("condition", "argument"), [("n = $1", 2), ("n = ANY($1)", [2, 7])])
+def test_asyncpg_copies_a_query_with_arguments(condition, argument, tmp_path):
+    async def copy_rows():
+        connection = await asyncpg.connect()
+        try:
+            query = f"SELECT n FROM generate_series(1, 3) n WHERE {condition}"
+            await connection.copy_from_query(query, argument, output=tmp_path / "rows.csv", format="csv")
+        finally:
+            await connection.close()
+
+    asyncio.run(copy_rows())
+    assert (tmp_path / "rows.csv").read_text() == "2\n"
+
+
 def test_asyncpg_pool_resets_its_connection():
     async def run_queries():
         async with asyncpg.create_pool(min_size=1, max_size=1) as pool:

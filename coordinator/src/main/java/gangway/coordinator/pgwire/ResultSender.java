@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.RowStream;
@@ -9,7 +10,6 @@ import gangway.coordinator.session.ValueFormats;
 import gangway.expression.text.OutputBuffer;
 import gangway.formats.CopyWriter;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Completes a statement on the wire: its rows, its {@code COPY} data in either direction, and its command tag. */
 final class ResultSender {
@@ -74,21 +74,34 @@ final class ResultSender {
     private long sendCopyData(StatementResult.CopyOut copy) {
         CopyWriter formatter = copy.formatter();
         writer.writeCopyOutResponse(copy.columnCount(), copy.isBinary());
-        sendUnlessEmpty(formatter::writeHeader);
+        OutputBuffer pendingData = new OutputBuffer();
+        formatter.writeHeader(pendingData);
+        // Clients take each message for a row, so the binary header shares one with the first row or the trailer.
+        if (!copy.isBinary()) {
+            sendUnlessEmpty(pendingData);
+        }
         long rowCount = copy.stream().readRows(RowStream.ALL_ROWS, (batch, rowIndex) -> {
-            formatter.writeRow(batch, rowIndex, writer.beginMessage('d'));
+            formatter.writeRow(batch, rowIndex, beginCopyData(pendingData));
             writer.endMessage();
         });
-        sendUnlessEmpty(formatter::writeTrailer);
+        formatter.writeTrailer(pendingData);
+        sendUnlessEmpty(pendingData);
         writer.writeSignal(MessageWriter.Signal.COPY_DONE);
         return rowCount;
     }
 
-    private void sendUnlessEmpty(Consumer<OutputBuffer> producer) {
-        OutputBuffer data = new OutputBuffer();
-        producer.accept(data);
-        if (data.getLength() > 0) {
-            writer.beginMessage('d').writeBytes(data.getBytes(), 0, data.getLength());
+    /** Begins a CopyData message, and moves {@code pendingData} into it. */
+    @CanIgnoreReturnValue
+    private OutputBuffer beginCopyData(OutputBuffer pendingData) {
+        OutputBuffer message = writer.beginMessage('d');
+        message.writeBytes(pendingData.getBytes(), 0, pendingData.getLength());
+        pendingData.truncate(0);
+        return message;
+    }
+
+    private void sendUnlessEmpty(OutputBuffer pendingData) {
+        if (pendingData.getLength() > 0) {
+            beginCopyData(pendingData);
             writer.endMessage();
         }
     }

@@ -20,7 +20,7 @@ final class TypeParser {
 
     /** Returns whether a type name followed by a string is next, as in {@code DATE '2027-01-31'}. */
     boolean isAtTypedLiteral() {
-        int distance = tokens.isAt("pg_catalog", ".") ? 3 : 1;
+        int distance = isAtCatalogSchema() ? 3 : 1;
         if (tokens.peek(distance).matches("precision") || tokens.peek(distance).matches("varying")) {
             distance++;
         }
@@ -39,7 +39,10 @@ final class TypeParser {
 
     TypeName parseType() {
         int position = tokens.getPosition();
-        tokens.accept("pg_catalog", ".");
+        if (isAtCatalogSchema()) {
+            tokens.next();
+            tokens.expect(".");
+        }
         boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
         String word = tokens.parseIdentifier();
         String name = isQuoted ? word : parseKeywordType(word);
@@ -59,7 +62,16 @@ final class TypeParser {
                 && tokens.peek().kind() != Kind.STRING) {
             modifiers = List.of(1);
         }
-        return new TypeName(name, modifiers, parseArrayBounds(), position);
+        // pg_type names an array type by its element type with this prefix.
+        return name.startsWith("_")
+                ? new TypeName(name.substring(1), modifiers, /* isArray= */ true, position)
+                : new TypeName(name, modifiers, parseArrayBounds(), position);
+    }
+
+    private boolean isAtCatalogSchema() {
+        return tokens.peek().isLabel()
+                && tokens.peek().value().equals("pg_catalog")
+                && tokens.peek(1).matches(".");
     }
 
     /** Parses a type name, and returns the cast of {@code operand} to it. */
