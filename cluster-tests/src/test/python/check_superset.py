@@ -40,7 +40,9 @@ def run_superset(directory, password):
     config_file = directory / "superset_config.py"
     config_file.write_text(f"SECRET_KEY = '{password}'\nWTF_CSRF_ENABLED = False\nTALISMAN_ENABLED = False\n")
     os.environ.update(SUPERSET_HOME=str(directory), SUPERSET_CONFIG_PATH=str(config_file), FLASK_APP=APPLICATION)
-    create_admin = f"fab create-admin --username admin --firstname A --lastname A --email a@localhost --password {password}"
+    create_admin = (
+        f"fab create-admin --username admin --firstname A --lastname A --email a@localhost --password {password}"
+    )
     for command in ["db upgrade", create_admin, "init"]:
         subprocess.run(["superset", *command.split()], check=True)
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -58,7 +60,9 @@ def create_chart(base_url, password, database_url):
 
     def call_api(path, body=None):
         method = "POST" if body else "GET"
-        response = requests.request(method, f"{base_url}/api/v1/{path}", json=body, headers=headers, timeout=TIMEOUT_SECONDS)
+        response = requests.request(
+            method, f"{base_url}/api/v1/{path}", json=body, headers=headers, timeout=TIMEOUT_SECONDS
+        )
         assert response.ok, f"{path}: {response.text}"
         return response.json()
 

@@ -13,7 +13,7 @@ TIMEOUT_SECONDS = 120
 
 
 def run_psql(script):
-    result = subprocess.run(PSQL, input=script, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    result = subprocess.run(PSQL, input=script, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
     assert result.returncode == 0 and "ERROR" not in result.stderr, result.stderr
     return result.stdout
 

@@ -20,7 +20,7 @@ VALUES = [
     None,
     datetime.date(2027, 1, 31),
     datetime.time(23, 59, 1, 5),
-    datetime.datetime(1969, 7, 20, 20, 17, 40, 123),
+    datetime.datetime(1969, 7, 20, 20, 17, 40, 123),  # noqa: DTZ001 (a timestamp without time zone)
     datetime.datetime(2027, 1, 31, 12, tzinfo=datetime.UTC),
     datetime.timedelta(days=3, seconds=5),
     [1, 2, None],

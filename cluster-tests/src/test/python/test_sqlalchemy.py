@@ -14,7 +14,9 @@ def engine(request):
 
 def test_reflection_describes_tables_and_views(engine, schema):
     with engine.begin() as connection:
-        connection.exec_driver_sql("CREATE TABLE rates (id bigint NOT NULL, price numeric(9, 3) DEFAULT 1, code varchar(5))")
+        connection.exec_driver_sql(
+            "CREATE TABLE rates (id bigint NOT NULL, price numeric(9, 3) DEFAULT 1, code varchar(5))"
+        )
         connection.exec_driver_sql("CREATE VIEW prices AS SELECT price FROM rates")
         connection.exec_driver_sql("COMMENT ON TABLE rates IS 'Per lane'")
     inspector = sqlalchemy.inspect(engine)

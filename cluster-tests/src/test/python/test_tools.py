@@ -8,6 +8,7 @@ from pathlib import Path
 import asyncpg
 import psycopg
 import pytest
+
 from test_psql import run_psql
 
 
@@ -54,7 +55,16 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         GRANT SELECT ON lanes TO PUBLIC
     """)
     dump = dump_schema()
-    for text in ["id integer NOT NULL", "HAM", "shards='3'", "cluster_by", "replicated", "rate < 5", "Per tonne", "TO PUBLIC"]:
+    for text in [
+        "id integer NOT NULL",
+        "HAM",
+        "shards='3'",
+        "cluster_by",
+        "replicated",
+        "rate < 5",
+        "Per tonne",
+        "TO PUBLIC",
+    ]:
         assert text in dump
 
     connection.execute(f"DROP SCHEMA {schema} CASCADE")
@@ -82,13 +92,28 @@ def test_schema_dump_omits_the_system_tables(connection, schema):
         ),
         ("SELECT proargtypes, proargtypes[0] FROM pg_proc WHERE proname = 'left'", "25 23|25"),
         ("SELECT *, xmin > 0, tableoid::regclass FROM pg_am", "2|heap|0|t|t|pg_am"),
-        ("SELECT has_any_column_privilege(current_user, 't', 'delete'), has_table_privilege('public', 't', 'delete')", "t|f"),
-        ("SELECT has_column_privilege('t', 'id', 'update'), has_schema_privilege('public', current_schema, 'usage')", "t|f"),
+        (
+            "SELECT has_any_column_privilege(current_user, 't', 'delete'), has_table_privilege('public', 't', 'delete')",
+            "t|f",
+        ),
+        (
+            "SELECT has_column_privilege('t', 'id', 'update'), has_schema_privilege('public', current_schema, 'usage')",
+            "t|f",
+        ),
         ("SELECT n_live_tup FROM pg_stat_user_tables WHERE relid = 't'::regclass", "1"),
-        ("SELECT utc_offset FROM pg_timezone_names JOIN pg_timezone_abbrevs USING (abbrev, utc_offset) WHERE name = 'Asia/Tokyo'", "09:00:00"),
-        ("SELECT pg_database_size(oid) > 0, txid_current() > 0, pg_postmaster_start_time() < now() FROM pg_database", "t|t|t"),
+        (
+            "SELECT utc_offset FROM pg_timezone_names JOIN pg_timezone_abbrevs USING (abbrev, utc_offset) WHERE name = 'Asia/Tokyo'",
+            "09:00:00",
+        ),
+        (
+            "SELECT pg_database_size(oid) > 0, txid_current() > 0, pg_postmaster_start_time() < now() FROM pg_database",
+            "t|t|t",
+        ),
         ("SET DateStyle = 'ISO, DMY'; SELECT (id || '/2/2027')::date, date '13/1/27' FROM t", "2027-02-01|2027-01-13"),
-        ("SET IntervalStyle = iso_8601; SELECT interval '14 months -3 days 04:05:06.5', interval '0'::text", "P1Y2M-3DT4H5M6.5S|PT0S"),
+        (
+            "SET IntervalStyle = iso_8601; SELECT interval '14 months -3 days 04:05:06.5', interval '0'::text",
+            "P1Y2M-3DT4H5M6.5S|PT0S",
+        ),
         ("SET extra_float_digits = 0; SELECT (0.1::float8 + 0.2)::text, 1234567::real", "0.3|1.23457e+06"),
         ("BEGIN READ ONLY; COMMIT AND CHAIN; SHOW transaction_read_only", "on"),
         ("CREATE TEMP TABLE notes (id int); DISCARD TEMP; DISCARD SEQUENCES; SELECT to_regclass('notes') IS NULL", "t"),
