@@ -165,6 +165,10 @@ final class FieldConverter {
         OutputBuffer field = new OutputBuffer();
         builder.clear();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (isString && vector.isNull(rowIndex)) {
+                builder.appendValue(null);
+                continue;
+            }
             field.truncate(0);
             if (!vector.isNull(rowIndex)) {
                 if (hasFloats) {

@@ -17,6 +17,7 @@ import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.expression.kernel.Casts;
 import gangway.expression.value.Integers;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
@@ -193,7 +194,11 @@ final class ParquetFile implements SourceFile {
         DataType source = column.getTypeFor(type);
         boolean isExactWidening =
                 isExactNumber(source) && isExactNumber(type) && source.scale() <= FieldConverter.getMaxScale(type);
-        if (source.equals(type) || isExactWidening || type.getRepresentation() == Representation.TEXT) {
+        // The server would write a large whole number with an exponent.
+        boolean isFloatAsText = source.getRepresentation() == Representation.DOUBLE && Casts.isString(type.kind());
+        if (source.equals(type)
+                || isExactWidening
+                || (type.getRepresentation() == Representation.TEXT && !isFloatAsText)) {
             return null;
         }
         return FieldConverter.createForValues(source, target, context);

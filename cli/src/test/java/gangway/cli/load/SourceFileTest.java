@@ -496,6 +496,9 @@ class SourceFileTest {
             float | 1073741824 | BIGINT | | 1073741824
             float | 1073741824 | DOUBLE | | 1073741824
             double | 1152921504606846976 | BIGINT | | 1152921504606846976
+            double | 1234567890123456 | TEXT | | 1234567890123456
+            double | 0.25 | TEXT | --decimal-mark=COMMA | 0.25
+            float | NaN | TEXT | | NaN
             double | 1e23 | REAL | | 1e+23
             double | 1152921504606846976 | REAL | | 1.1529215e+18
             float | 0.1 | NUMERIC | --decimal-mark=COMMA | 0.10
@@ -532,6 +535,14 @@ class SourceFileTest {
                 "SELECT v::%s AS v FROM (VALUES (NULL), ('%s')) t(v)".formatted(duckdbType, value), "snappy");
         DataType type = kind == TypeKind.NUMERIC ? DataType.ofNumeric(10, 2) : DataType.of(kind);
         return formatRows(openFile(path, option), List.of(new CopyColumn("v", type, true)));
+    }
+
+    @Test
+    void keepsANullFloatForATextColumnThatIsNotNull() throws IOException, SQLException {
+        SourceFile file = openFile(writeParquet("FROM (VALUES (NULL), (1e0)) t(v)", "snappy"), null);
+
+        assertThat(formatRows(file, List.of(new CopyColumn("v", DataType.TEXT, false))))
+                .isEqualTo("v text / \\N / 1");
     }
 
     @Test
