@@ -184,6 +184,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DB2: psycopg could not read the rows of a binary COPY](DB2-binary-copy-header-message.md)
 - [DB3: asyncpg could not copy a query with arguments](DB3-quoted-schema-of-a-type.md)
 - [DB4: a whole Parquet float became text with an exponent](DB4-whole-float-as-text.md)
+- [CF3: a write waited for a hung disk after another replica was repaired](CF3-write-keeps-its-required-replicas.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)

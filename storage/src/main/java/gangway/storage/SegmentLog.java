@@ -128,10 +128,30 @@ final class SegmentLog {
         return entries.get(id);
     }
 
-    /** Returns the bytes that are on disk, or null if the log does not have the segment. */
-    synchronized byte @Nullable [] readFromDisk(SegmentId id) throws IOException {
+    /**
+     * Returns the bytes that are on disk, or null if the log does not have the segment. It does not take the monitor, which
+     * an append holds during its sync.
+     */
+    byte @Nullable [] readFromDisk(SegmentId id) throws IOException {
+        for (Location location = findLocation(id); location != null; location = findLocation(id)) {
+            // A record is erased or deleted only after its entry has changed, so an unchanged entry validates the read.
+            try {
+                byte[] bytes = location.file().readSegment(location.header());
+                if (location.equals(findLocation(id))) {
+                    return bytes;
+                }
+            } catch (IOException exception) {
+                if (location.equals(findLocation(id))) {
+                    throw exception;
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Location findLocation(SegmentId id) {
         Entry entry = entries.get(id);
-        return entry == null ? null : entry.location.file().readSegment(entry.location.header());
+        return entry == null ? null : entry.location;
     }
 
     /** Returns once {@code segments} are durable. The caller that gets the monitor writes those of all who wait for it. */

@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,6 @@ final class HungDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "CF3", withExceptions = SQLException.class)
     void omitsHungDiskOnceAnotherReplicaIsRepaired() throws Exception {
         Files.createFile(getFaultFile("worker-0"));
         cluster.executeSql(SET_TIMEOUT, SMALL_INSERT, SMALL_INSERT);
@@ -138,6 +138,30 @@ final class HungDiskTest {
         cluster.executeSql("SET statement_timeout = '60s'", SMALL_INSERT);
 
         assertThat(cluster.queryRows("SELECT count(*) FROM ledger")).containsExactly("300");
+    }
+
+    /** The disk of worker-0 resumes after the write has replaced its stalled writer, so both attempts require worker-1. */
+    @Test
+    void repeatsWriteOnceStalledReplicaIsNoLongerRequired() throws Exception {
+        Files.createFile(getFaultFile("worker-0"));
+        cluster.executeSql(SET_TIMEOUT, SMALL_INSERT, SMALL_INSERT);
+        Files.createFile(getFaultFile("worker-1"));
+        Future<?> write = startWrite();
+        Thread.sleep(Duration.ofSeconds(20));
+        assertThat(write).isNotDone();
+
+        Files.delete(getFaultFile("worker-0"));
+
+        // A repair that waited for the stalled source would take the 30 s of a chunk's timeout.
+        Awaitility.await()
+                .atMost(Duration.ofSeconds(28))
+                .untilAsserted(() -> assertThat(cluster.queryRows(
+                                "SELECT DISTINCT state FROM gangway.shards WHERE worker = 'worker-0'"))
+                        .containsExactly("in_sync"));
+        write.get();
+        cluster.killNode("worker-1");
+        cluster.killNode("worker-2");
+        assertThat(cluster.queryRows("SELECT sum(id) FROM ledger")).containsExactly("15150");
     }
 
     @Test

@@ -35,9 +35,11 @@ import gangway.rpc.query.QueryReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +59,11 @@ final class QueryExecution implements Attempt.Listener {
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement is too slow on its minimal vector");
     private static final SqlError WRITER_STALLED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the disk of a writer is stalled");
+    private static final SqlError REPLICA_STALLED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the disk of a replica is stalled");
     private static final long STALL_CHECK_INTERVAL_MILLIS = 2_000;
 
-    /** A write is repeated once a writer has been stalled for one of this many parts of the attempt's time. */
+    /** A write is repeated once a stall has been avoidable for one of this many parts of the attempt's time. */
     private static final int ATTEMPT_TO_STALL_RATIO = 4;
 
     /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
@@ -441,7 +445,7 @@ final class QueryExecution implements Attempt.Listener {
             if (!specification.isCompaction()) {
                 StorageLimitMonitor.watchAttempt(next, services);
             }
-            if (plan.findWrite() != null && !hasReplacedStalledWriters) {
+            if (plan.findWrite() != null) {
                 scheduleStallCheck(next, 0, 0);
             }
             if (plans.sharesThreads()) {
@@ -469,29 +473,55 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
-    /** Replicas copy a large segment from its writer's disk, so only another writer helps. A statement gets one such retry. */
+    /** Repeats a write whose next attempt would not wait for a stalled disk. */
     private void scheduleStallCheck(Attempt running, int checkCount, int stalledCheckCount) {
         stallCheck = scheduleEvent(STALL_CHECK_INTERVAL_MILLIS, () -> {
             if (!running.equals(attempt)) {
                 return;
             }
-            boolean isStalled = canReplaceStalledWriters(running);
-            if (isStalled && stalledCheckCount * ATTEMPT_TO_STALL_RATIO > checkCount && retries.tryAbandonAttempt()) {
-                hasReplacedStalledWriters = true;
-                running.fail(FailureCause.fromError(WRITER_STALLED));
+            SqlError stall = findAvoidableStall(running);
+            if (stall != null
+                    && stalledCheckCount * ATTEMPT_TO_STALL_RATIO > checkCount
+                    && retries.tryAbandonAttempt()) {
+                hasReplacedStalledWriters |= stall.equals(WRITER_STALLED);
+                running.fail(FailureCause.fromError(stall));
             } else {
-                scheduleStallCheck(running, checkCount + 1, isStalled ? stalledCheckCount + 1 : 0);
+                scheduleStallCheck(running, checkCount + 1, stall == null ? 0 : stalledCheckCount + 1);
             }
         });
     }
 
-    private boolean canReplaceStalledWriters(Attempt running) {
+    /**
+     * Replicas copy a large segment from its writer's disk, so a statement replaces stalled writers, once. The required
+     * replicas of an attempt are fixed at its start, so only another attempt can omit one after a repair.
+     */
+    private @Nullable SqlError findAvoidableStall(Attempt running) {
         try {
-            return requireNonNull(plans).canReplaceStalledWriters(running.getPlan(), running.getCatalog());
+            if (!hasReplacedStalledWriters
+                    && requireNonNull(plans).canReplaceStalledWriters(running.getPlan(), running.getCatalog())) {
+                return WRITER_STALLED;
+            }
+            long tableId = requireNonNull(running.getPlan().findWrite()).table().id();
+            return requiresStalledReplica(running.getCatalog(), tableId)
+                            && !requiresStalledReplica(
+                                    specification.applyTransaction(controlPlane.getCatalog()), tableId)
+                    ? REPLICA_STALLED
+                    : null;
         } catch (SqlException _) {
-            // No other plan exists, for example within a lowered thread limit.
+            // No other plan exists, for example within a lowered thread limit, or the table has changed.
+            return null;
+        }
+    }
+
+    private boolean requiresStalledReplica(Catalog catalog, long tableId) {
+        Set<Integer> stalledWorkers = services.workers().getHealth().getStalledWorkers();
+        Table table = catalog.tables().get(tableId);
+        if (stalledWorkers.isEmpty() || table == null) {
             return false;
         }
+        return IntStream.range(0, catalog.getPlacement(table).size())
+                .flatMap(shard -> IntStream.of(DurabilityRule.findRequiredWorkers(catalog, table, shard)))
+                .anyMatch(stalledWorkers::contains);
     }
 
     private void stopMinimalAttempt(Grant grant) {
