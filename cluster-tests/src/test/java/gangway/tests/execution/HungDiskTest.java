@@ -29,7 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
-/** Blocks the syncs of a worker's segments while its data directory has a file named {@code hang}. */
+/**
+ * Blocks the syncs of a worker's segments while its data directory has a file named {@code hang}, and the opening of their
+ * temporary files while it has {@code hang-open}.
+ */
 final class HungDiskTest {
     private static final String LIBRARY_SOURCE = """
             #include <stdio.h>
@@ -47,6 +50,15 @@ final class HungDiskTest {
                 return syscall(SYS_fsync, descriptor);
             }
             int fdatasync(int descriptor) { return fsync(descriptor); }
+            int open64(const char *name, int flags, int mode) {
+                const char *suffix = strstr(name, ".pending") ? strstr(name, "/segments") : NULL;
+                if (suffix) {
+                    char path[4096];
+                    snprintf(path, sizeof path, "%.*s/hang-open", (int) (suffix - name), name);
+                    while (access(path, F_OK) == 0) usleep(100000);
+                }
+                return syscall(SYS_openat, /* AT_FDCWD */ -100, name, flags, mode);
+            }
             """;
     private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2");
     private static final String SET_TIMEOUT = "SET statement_timeout = '120s'";
@@ -107,23 +119,44 @@ final class HungDiskTest {
     }
 
     @Test
+    void commitsLargeCopyWhoseWriterHangs() throws Exception {
+        Files.createFile(getFaultFile("worker-1"));
+
+        assertThat(copyLargeInput("30s")).isEqualTo(300_000);
+
+        assertThat(cluster.queryRows("SELECT DISTINCT worker FROM gangway.shards WHERE state <> 'in_sync'"))
+                .containsExactly("worker-1");
+        cluster.killNode("worker-1");
+        cluster.killNode("worker-2");
+        assertThat(cluster.queryRows("SELECT count(DISTINCT note) FROM ledger")).containsExactly("300000");
+    }
+
+    @Test
+    void largeCopyWaitsForStalledWriterThatTheCommitRequires() throws Exception {
+        killWorkerAndAwaitDetection("worker-0");
+        Files.createFile(getFaultFile("worker-1"));
+        FutureTask<Long> copy = new FutureTask<>(() -> copyLargeInput("120s"));
+        Thread.startVirtualThread(copy);
+        Thread.sleep(Duration.ofSeconds(20));
+        assertThat(copy).isNotDone();
+
+        Files.delete(getFaultFile("worker-1"));
+
+        assertThat(copy.get()).isEqualTo(300_000);
+        cluster.killNode("worker-2");
+        assertThat(cluster.queryRows("SELECT count(DISTINCT note) FROM ledger")).containsExactly("300000");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "BN1: a COPY of more than 8 MiB cannot change its writers",
             withExceptions = SQLException.class)
-    void commitsLargeCopyWhoseWriterHangs() throws Exception {
-        try (Connection connection = cluster.openConnection(0, "admin");
-                Statement statement = connection.createStatement()) {
-            statement.execute("SET statement_timeout = '30s'");
-            String rows = IntStream.range(0, 300_000)
-                    .mapToObj(id -> id + "\t" + UUID.randomUUID() + "\n")
-                    .collect(Collectors.joining());
-            Files.createFile(getFaultFile("worker-1"));
-
-            assertThat(connection
-                            .unwrap(PGConnection.class)
-                            .getCopyAPI()
-                            .copyIn("COPY ledger FROM STDIN", new StringReader(rows)))
-                    .isEqualTo(300_000);
+    void commitsLargeCopyWhoseWriterCannotOpenFiles() throws Exception {
+        Path faultFile = Files.createFile(getFaultFile("worker-1").resolveSibling("hang-open"));
+        try {
+            assertThat(copyLargeInput("30s")).isEqualTo(300_000);
+        } finally {
+            Files.delete(faultFile);
         }
     }
 
@@ -171,12 +204,30 @@ final class HungDiskTest {
 
     @Test
     void waitsForStalledReplicaThatTheCommitRequires() throws Exception {
-        cluster.killNode("worker-0");
-        TestCluster.waitUntilAsserted(
-                () -> assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = 'dead'"))
-                        .containsExactly("worker-0"));
+        killWorkerAndAwaitDetection("worker-0");
 
         assertWritesWaitFor(List.of("worker-1"));
+    }
+
+    private void killWorkerAndAwaitDetection(String worker) throws Exception {
+        cluster.killNode(worker);
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = 'dead'"))
+                        .containsExactly(worker));
+    }
+
+    private long copyLargeInput(String statementTimeout) throws Exception {
+        String rows = IntStream.range(0, 300_000)
+                .mapToObj(id -> id + "\t" + UUID.randomUUID() + "\n")
+                .collect(Collectors.joining());
+        try (Connection connection = cluster.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = '%s'".formatted(statementTimeout));
+            return connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY ledger FROM STDIN", new StringReader(rows));
+        }
     }
 
     /** The second write starts after the stall threshold of 10 s, so the workers refuse it at first. */

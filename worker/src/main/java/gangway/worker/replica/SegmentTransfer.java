@@ -20,9 +20,11 @@ import gangway.worker.replica.SegmentLimit.WriteOrigin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +44,7 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentTransfer.class);
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int THREADS_PER_POOL = 8;
+    private static final Duration READ_POOL_STALL_THRESHOLD = Duration.ofSeconds(1);
 
     /** Asks a replica to copy segments from the sender. */
     record CopySegments(List<SegmentId> ids, WriteOrigin origin) {}
@@ -78,13 +81,19 @@ public final class SegmentTransfer implements AutoCloseable {
 
     private final ExecutorService copyThreads = createPool("segment-copy-");
 
+    /** Serves peers only while hung syncs may occupy all {@link #diskThreads}. */
+    private final ExecutorService readThreads = createPool("segment-read-");
+
+    /** The segments in {@link #commitSegment}, which peers can copy without waiting for this worker's sync. */
+    private final Map<SegmentId, PendingSegment> committingSegments = new ConcurrentHashMap<>();
+
     /** Registers the request handlers with {@code endpoint}. */
     public SegmentTransfer(RpcEndpoint endpoint, SegmentStore store, SegmentLimit limit) {
         this.endpoint = endpoint;
         this.store = store;
         this.limit = limit;
         endpoint.onRequest(
-                ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), diskThreads));
+                ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), selectReadPool()));
         endpoint.onRequest(
                 StoreSegments.class,
                 (_, request) ->
@@ -120,6 +129,7 @@ public final class SegmentTransfer implements AutoCloseable {
 
     /** Makes {@code file} durable and readable, and closes it. */
     public CompletableFuture<SegmentId> commitSegment(SegmentId id, PendingSegment file) {
+        committingSegments.put(id, file);
         return CompletableFuture.supplyAsync(
                 () -> {
                     try (file) {
@@ -127,6 +137,8 @@ public final class SegmentTransfer implements AutoCloseable {
                         return id;
                     } catch (IOException exception) {
                         throw new UnwritableSegmentException(id, exception);
+                    } finally {
+                        committingSegments.remove(id, file);
                     }
                 },
                 diskThreads);
@@ -218,6 +230,7 @@ public final class SegmentTransfer implements AutoCloseable {
     @Override
     public void close() {
         copyThreads.shutdownNow();
+        readThreads.close();
         diskThreads.close();
     }
 
@@ -269,9 +282,16 @@ public final class SegmentTransfer implements AutoCloseable {
         return List.copyOf(storedIds);
     }
 
+    private ExecutorService selectReadPool() {
+        return stallDetector.getStallDuration().compareTo(READ_POOL_STALL_THRESHOLD) >= 0 ? readThreads : diskThreads;
+    }
+
     private Chunk readChunk(ReadChunk read) {
+        SegmentId id = ReplicaMaintenance.toSegmentId(read.file());
+        PendingSegment committing = committingSegments.get(id);
+        byte[] bytes = committing == null ? null : committing.readBytes(read.offset(), CHUNK_BYTES);
         try {
-            return new Chunk(store.readBytes(ReplicaMaintenance.toSegmentId(read.file()), read.offset(), CHUNK_BYTES));
+            return new Chunk(bytes != null ? bytes : store.readBytes(id, read.offset(), CHUNK_BYTES));
         } catch (UnreadableSegmentException exception) {
             throw new SqlException(SqlState.IO_ERROR, exception.toString(), exception);
         }

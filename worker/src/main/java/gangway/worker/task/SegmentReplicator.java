@@ -20,6 +20,7 @@ import gangway.worker.replica.SegmentTransfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +60,7 @@ final class SegmentReplicator {
     private final Map<Integer, TaskAssignment.Replicas> replicasByShard;
     private final SegmentLimit.WriteOrigin origin;
     private final List<SmallSegment> batch = new ArrayList<>();
-    private final List<CompletableFuture<SegmentId>> fileCommits = new ArrayList<>();
+    private final Map<SegmentId, CompletableFuture<SegmentId>> fileCommits = new LinkedHashMap<>();
     private final ListMultimap<SegmentId, Integer> durableWorkers = ArrayListMultimap.create();
     private long batchBytes;
 
@@ -81,7 +82,7 @@ final class SegmentReplicator {
         long copyCount = Math.max(1, getReplicas(id).length);
         SmallSegment small = segment.takeIfSmall(MAX_BATCH_BYTES / copyCount);
         if (small == null) {
-            fileCommits.add(retryWhileRefused(_ -> {
+            fileCommits.put(id, retryWhileRefused(_ -> {
                 transfer.getLimit().checkCapacity(id.tableId(), origin);
                 return transfer.commitSegment(id, segment);
             }));
@@ -97,14 +98,31 @@ final class SegmentReplicator {
     /** Waits until each segment is durable on each replica that can store it, and returns those workers. */
     ListMultimap<SegmentId, Integer> awaitDurableWorkers() {
         storeBatch();
-        List<SegmentId> ids = fileCommits.stream().map(driver::awaitFuture).toList();
-        copySegments(
-                ids,
-                id -> id,
-                CompletableFuture::completedFuture,
-                (address, replicaIds) ->
-                        transfer.replicateSegments(address, replicaIds, origin, query.getSilenceTimeout()));
+        int writer = query.getGrant().workerIndex();
+        if (fileCommits.values().stream()
+                .anyMatch(commit -> pollCopy(commit.thenApply(List::of), writer).isEmpty())) {
+            // This worker's disk is stalled. The other replicas copy its unsynced files, and verify and sync their
+            // copies.
+            copyFiles();
+            if (fileCommits.keySet().stream().allMatch(id -> isDurableWithout(id, writer))) {
+                return durableWorkers;
+            }
+            // The stall may have failed a copy, which can succeed after it.
+            fileCommits.values().forEach(driver::awaitFuture);
+        }
+        copyFiles();
         return durableWorkers;
+    }
+
+    /** Copies the large segments to the replicas on which they are not yet durable. */
+    private void copyFiles() {
+        copySegments(
+                List.copyOf(fileCommits.keySet()),
+                id -> id,
+                ids -> CompletableFuture.allOf(
+                                ids.stream().map(fileCommits::get).toArray(CompletableFuture<?>[]::new))
+                        .thenApply(_ -> ids),
+                (address, ids) -> transfer.replicateSegments(address, ids, origin, query.getSilenceTimeout()));
     }
 
     private void storeBatch() {
@@ -226,10 +244,13 @@ final class SegmentReplicator {
     private <T> Map<Integer, List<T>> groupByReplica(List<T> segments, Function<T, SegmentId> getId) {
         Map<Integer, List<T>> segmentsByReplica = new TreeMap<>();
         for (T segment : segments) {
-            for (int replica : getReplicas(getId.apply(segment))) {
-                segmentsByReplica
-                        .computeIfAbsent(replica, _ -> new ArrayList<>())
-                        .add(segment);
+            SegmentId id = getId.apply(segment);
+            for (int replica : getReplicas(id)) {
+                if (!durableWorkers.containsEntry(id, replica)) {
+                    segmentsByReplica
+                            .computeIfAbsent(replica, _ -> new ArrayList<>())
+                            .add(segment);
+                }
             }
         }
         return segmentsByReplica;
