@@ -15,16 +15,20 @@ minutes, although another coordinator was idle. Each retry blocked the team's `f
 
 ## Fix
 
-`/health` asks every live worker for its status, and returns 503 unless one answers within 2 s. A load balancer therefore stops
-using that coordinator.
+`/health` asks every live worker for its status, and returns 503 unless one answers within 2 s.
 
-**Open:** the tickets that it has accepted stay with it. Stopping it moves them. No handover was built: it needs a new command and rule
-in the managers' state machine, and a limit for the case that no coordinator reaches a worker.
+After an HTTP ticket has lost an attempt, `TicketHandover` checks three times that no worker answers this coordinator, and that one answers
+every other. The coordinator then stops renewing until its lease has expired. A drain was rejected, because it lasts until a restart.
+
+**Open:** the tickets stay while a transaction there has a write or a snapshot, which the expiry would abort, and while a second coordinator
+is isolated or does not answer, because the managers choose the adopter. Both need a new rule in the managers.
 
 ## Test
 
-`CoordinatorPartitionTest.isUnhealthyUntilItReachesAWorker`. `anotherCoordinatorRunsItsHttpTicket` is expected to fail.
+In `CoordinatorPartitionTest`, `isUnhealthyUntilItReachesAWorker` and `anotherCoordinatorRunsItsHttpTicket` failed without the fix. Three tests
+check that the lease is kept. `anotherCoordinatorRunsItsHttpTicketDuringAnOpenTransaction` is expected to fail.
 
 ## Cost
 
-Each health check sends one small request to each live worker, and waits for the first reply.
+Each health check sends one small request to each live worker. Coordinators have one new request. At each handover, the statements of
+the isolated coordinator's connections lose their tickets as at any expiry, and before it they may get the notice of a missing leader.

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
@@ -16,6 +21,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** coordinator-1 reaches the manager but not the worker, while coordinator-0 reaches both. */
 class CoordinatorPartitionTest {
+    /** Longer than a lost attempt, three checks and the expiry of a lease take. */
+    private static final Duration HANDOVER_OBSERVATION_TIME = Duration.ofSeconds(20);
+
     @AutoClose
     private TestCluster cluster;
 
@@ -49,17 +57,85 @@ class CoordinatorPartitionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "CE1", withExceptions = ConditionTimeoutException.class)
     void anotherCoordinatorRunsItsHttpTicket() throws Exception {
+        submitHttpTicket();
+
+        awaitHttpTicket();
+    }
+
+    @Test
+    void keepsItsLeaseUntilAnOpenTransactionCommits() throws Exception {
+        try (Connection transaction = openTransactionBeforePartition()) {
+            submitHttpTicket();
+            Thread.sleep(HANDOVER_OBSERVATION_TIME);
+
+            transaction.commit();
+        }
+
+        waitUntilAsserted(() -> assertThat(queryHttpTicketStates()).containsExactly("succeeded"));
+        assertThat(cluster.queryRows("SELECT count(*) FROM numbers")).containsExactly("101");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CE1", withExceptions = ConditionTimeoutException.class)
+    void anotherCoordinatorRunsItsHttpTicketDuringAnOpenTransaction() throws Exception {
+        try (Connection _ = openTransactionBeforePartition()) {
+            submitHttpTicket();
+
+            awaitHttpTicket();
+        }
+    }
+
+    @Test
+    void keepsItsLeaseIfNoCoordinatorReachesAWorker() throws Exception {
+        submitHttpTicket();
+        proxy.setDiscardsTraffic(true);
+
+        assertLeaseIsKept();
+    }
+
+    @Test
+    void keepsItsLeaseAsTheOnlyCoordinator() throws Exception {
+        cluster.killNode("coordinator-0");
+        submitHttpTicket();
+
+        assertLeaseIsKept();
+    }
+
+    private void assertLeaseIsKept() throws Exception {
+        Thread.sleep(HANDOVER_OBSERVATION_TIME);
+        assertThat(Path.of(cluster.getNode("coordinator-1").logFile()))
+                .content()
+                .doesNotContain("letting the lease expire");
+    }
+
+    private Connection openTransactionBeforePartition() throws Exception {
+        proxy.setRejectedNodePort(0);
+        waitUntilAsserted(() -> assertThat(getHealthStatus(1)).isEqualTo(200));
+        Connection connection = cluster.openConnection(1, "admin");
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO numbers SELECT max(id) + 1 FROM numbers");
+        }
+        proxy.setRejectedNodePort(cluster.getNode("coordinator-1").port());
+        proxy.closeConnections();
+        return connection;
+    }
+
+    private void submitHttpTicket() throws Exception {
         assertThat(cluster.sendHttp(1, "admin", "POST", "/v1/queries", "{\"sql\": \"SELECT sum(id) FROM numbers\"}")
                         .statusCode())
                 .isEqualTo(202);
+    }
 
+    private void awaitHttpTicket() {
         Awaitility.await()
                 .atMost(Duration.ofSeconds(30))
-                .untilAsserted(() -> assertThat(
-                                cluster.queryRows("SELECT state FROM gangway.tickets WHERE application_name = 'http'"))
-                        .containsExactly("succeeded"));
+                .untilAsserted(() -> assertThat(queryHttpTicketStates()).containsExactly("succeeded"));
+    }
+
+    private List<String> queryHttpTicketStates() throws SQLException {
+        return cluster.queryRows("SELECT state FROM gangway.tickets WHERE application_name = 'http'");
     }
 
     private int getHealthStatus(int coordinatorIndex) throws Exception {

@@ -17,6 +17,7 @@ import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
@@ -59,6 +60,8 @@ public final class ControlPlane {
     /** Longer than an election takes. */
     private static final long LEADER_TIMEOUT_MILLIS = 3_000;
 
+    private static final long RENEWAL_SUSPENSION_MILLIS = 2 * Timeouts.LEASE_DURATION_MILLIS;
+
     private final NodeTimer renewalTimer = new NodeTimer("coordinator-renewal");
 
     /** Its queue is lock-free, so that it does not wait for virtual threads there either. */
@@ -82,6 +85,7 @@ public final class ControlPlane {
     private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
     private volatile Catalog catalog = Catalog.INITIAL;
     private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
+    private volatile long renewalsSuspendedUntilMillis = Long.MIN_VALUE;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
     public ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
@@ -200,6 +204,23 @@ public final class ControlPlane {
         return callController(() -> controller.listManagers(NodeTimer.readClockMillis()));
     }
 
+    /** Lets the lease expire once, unless a transaction needs it meanwhile. The controller then starts a new lease. */
+    void suspendRenewals() {
+        renewalsSuspendedUntilMillis = NodeTimer.readClockMillis() + RENEWAL_SUSPENSION_MILLIS;
+    }
+
+    boolean isSuspensionRequested() {
+        return NodeTimer.readClockMillis() < renewalsSuspendedUntilMillis;
+    }
+
+    /** An expiry would end snapshots and abort uncommitted writes, including those of a pending commit. */
+    private boolean areRenewalsSuspended() {
+        return isSuspensionRequested()
+                && pinsByRequestId.isEmpty()
+                && openWriteTicketIds.isEmpty()
+                && pendingRequests.isEmpty();
+    }
+
     void releaseSnapshot(long requestId) {
         enqueueStep(_ -> pinsByRequestId.remove(requestId) == null ? List.of() : controller.releaseSnapshot(requestId));
     }
@@ -268,8 +289,11 @@ public final class ControlPlane {
 
     private void performEffect(CoordinatorEffect effect, List<Runnable> completions) {
         switch (effect) {
-            case CoordinatorEffect.SendToManager send ->
-                endpoint.send(NodeAddress.parse(send.address()), send.message());
+            case CoordinatorEffect.SendToManager send -> {
+                if (!(send.message() instanceof ManagerMessage.Renewal && areRenewalsSuspended())) {
+                    endpoint.send(NodeAddress.parse(send.address()), send.message());
+                }
+            }
             case CoordinatorEffect.SendToWorker send ->
                 endpoint.send(NodeAddress.parse(send.address()), send.message());
             case CoordinatorEffect.CatalogUpdated(Catalog updated) -> {
@@ -282,6 +306,7 @@ public final class ControlPlane {
             case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) ->
                 pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
             case CoordinatorEffect.SnapshotsLost() -> {
+                renewalsSuspendedUntilMillis = Long.MIN_VALUE;
                 pinsByRequestId.values().forEach(SnapshotPin::markEnded);
                 pinsByRequestId.clear();
                 openWriteTicketIds.clear();

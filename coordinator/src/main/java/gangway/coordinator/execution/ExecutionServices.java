@@ -1,6 +1,7 @@
 package gangway.coordinator.execution;
 
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.TicketHandover;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultTransfer;
 import gangway.coordinator.result.RetainedResults;
@@ -20,6 +21,7 @@ record ExecutionServices(
         RpcEndpoint endpoint,
         ControlPlane controlPlane,
         WorkerDirectory workers,
+        TicketHandover ticketHandover,
         RetainedResults retainedResults,
         ResultTransfer resultTransfer,
         QueryProfiles profiles,

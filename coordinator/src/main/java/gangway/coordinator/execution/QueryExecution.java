@@ -767,6 +767,9 @@ final class QueryExecution implements Attempt.Listener {
             splits = new SplitSequence(runTime.toMillis(), statistics.getMaxTaskWorkMillis());
         }
         TicketLog.logRetry(grant, failure.error());
+        if (failure instanceof FailureCause.NodeLoss && specification.request().isDetached()) {
+            services.ticketHandover().onAttemptLost();
+        }
         if (FailureCause.isLackOfSpace(failure.error()) && grant.attempt() <= MAX_WAIVER_COUNT) {
             // A long query may hold the space priority, and the shortage may be over long before it ends.
             var _ = scheduleEvent(

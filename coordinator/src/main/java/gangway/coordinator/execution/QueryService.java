@@ -20,6 +20,7 @@ import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
+import gangway.coordinator.cluster.TicketHandover;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultTransfer;
 import gangway.coordinator.result.RetainedResults;
@@ -82,6 +83,7 @@ public final class QueryService implements AutoCloseable {
                 endpoint,
                 controlPlane,
                 workers,
+                new TicketHandover(endpoint, controlPlane, workers),
                 retainedResults,
                 new ResultTransfer(endpoint, controlPlane, retainedResults, spoolSpace),
                 profiles,
