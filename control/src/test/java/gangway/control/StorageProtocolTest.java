@@ -28,6 +28,7 @@ import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.manager.ManagerController;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.RecoveryPins;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.state.ClusterSnapshot;
@@ -476,6 +477,20 @@ final class StorageProtocolTest {
         writeTable(1, /* isCompaction= */ true);
 
         assertRecoveryAfterLossOfEachWorker(recoveryPoint);
+    }
+
+    @Test
+    @ExpectedToFail(value = "DC1: nothing repairs the files of an aborted write", withExceptions = AssertionError.class)
+    void recoversAnAbortedCommitAfterEachWorkerWasLost() {
+        createTables(1);
+        long writeId = openWrite();
+        LogRecord commit = new LogRecord.ChangeCatalog(List.of(storeFiles(1, writeId, /* isCompaction= */ false)));
+        ClusterStateMachine oldLeader = new ClusterStateMachine(fixture.manager.createSnapshot());
+        fixture.manager.setRecoveryPins(new RecoveryPins(oldLeader.getStateIndex(), 0, 0));
+        var _ = oldLeader.applyEntry(new LogEntry(oldLeader.getClusterTimeMillis(), 0, List.of(commit)));
+        coordinator.performEffects(coordinator.controller.abortWrites(List.of(writeId), ControlFixture.CANCELLED));
+
+        assertRecoveryAfterLossOfEachWorker(oldLeader.createSnapshot());
     }
 
     private void assertRecoveryAfterLossOfEachWorker(ClusterSnapshot recoveryPoint) {
