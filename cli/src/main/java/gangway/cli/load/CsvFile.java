@@ -138,13 +138,14 @@ final class CsvFile implements SourceFile {
     }
 
     private void visitRows(String verb, RowVisitor visitor) throws IOException {
-        long firstLineNumber = layout.firstRow().number() + (hasColumnNames() ? 1 : 0);
+        long firstLineNumber =
+                hasColumnNames() ? layout.firstRow().number() + 1 : Objects.requireNonNullElse(options.headerLine, 1);
         List<String> header = foldNames(layout.firstRow().fields());
         RepeatedTitles titles = new RepeatedTitles(path, layout.titles());
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
             long emptyRowCount = 0;
             long resultRowCount = 0;
-            while (records.readRecord()) {
+            while (records.readRecord(header.size() == 1)) {
                 if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
                     continue;
                 }
@@ -267,8 +268,11 @@ final class CsvFile implements SourceFile {
                 options.dateOrder != null ? options.dateOrder.toStatedConvention() : inferDateConvention(fieldIndex);
             default -> null;
         };
-        return new FieldConverter(
-                target, convention, !DecimalMark.COMMA.equals(convention) && profile.isCanonicalFor(type), context);
+        boolean isVerbatim = !DecimalMark.COMMA.equals(convention) && profile.isCanonicalFor(type);
+        if (isVerbatim && convention instanceof DecimalMark && profile.hasNumbers()) {
+            context.requireSingleUnit(target.name(), "");
+        }
+        return new FieldConverter(target, convention, isVerbatim, context);
     }
 
     private Convention inferDateConvention(int fieldIndex) throws LoadException {

@@ -97,7 +97,7 @@ record CsvLayout(char delimiter, Line firstRow, List<Line> titles) {
     private static List<Line> readSample(Path path, char delimiter, FileOptions options) throws IOException {
         List<Line> sample = new ArrayList<>();
         try (CsvRecords records = new CsvRecords(path, delimiter, options, "Sampling")) {
-            while (sample.size() < SAMPLE_SIZE && records.readRecord()) {
+            while (sample.size() < SAMPLE_SIZE && records.readRecord(/* isSingleColumn= */ false)) {
                 long lineNumber = records.getLineNumber();
                 if (lineNumber >= Objects.requireNonNullElse(options.headerLine, 1)) {
                     sample.add(new Line(lineNumber, records.getFields()));

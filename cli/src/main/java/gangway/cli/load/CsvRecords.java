@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
-/** Iterates over the records of a CSV file that have a non-empty field. */
+/** Iterates over the records of a CSV file. */
 final class CsvRecords implements AutoCloseable {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
@@ -103,13 +103,16 @@ final class CsvRecords implements AutoCloseable {
         return encoding.equals(UTF_8) ? input : characters.asByteSource(UTF_8).openStream();
     }
 
-    /** Advances to the next record, and returns false at the end of the file. */
-    boolean readRecord() throws IOException {
+    /**
+     * Advances to the next record that has a value, and returns false at the end of the file. With {@code isSingleColumn}, a
+     * quoted empty field is a record too, because writers mark a NULL row so.
+     */
+    boolean readRecord(boolean isSingleColumn) throws IOException {
         skippedRowCount = 0;
         try {
             while (true) {
                 while (scanner.scanRecord()) {
-                    if (hasValueFrom(0)) {
+                    if (hasValueFrom(0) || (isSingleColumn && isQuotedEmptyField())) {
                         findValueBounds();
                         return true;
                     }
@@ -123,6 +126,10 @@ final class CsvRecords implements AutoCloseable {
         } catch (SqlException | IOException exception) {
             throw new LoadException(getLocation() + ": " + describeError(exception), exception);
         }
+    }
+
+    private boolean isQuotedEmptyField() {
+        return scanner.getFieldCount() == 1 && !scanner.isNull(0) && scanner.getStart(0) == scanner.getEnd(0);
     }
 
     /** Returns the number of empty rows directly above the record. */

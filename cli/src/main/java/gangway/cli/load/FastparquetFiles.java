@@ -63,8 +63,8 @@ final class FastparquetFiles {
     static boolean hasAppendedRowGroups(Path path) throws IOException {
         try (FileChannel input = FileChannel.open(path)) {
             FileMetaData footer = readFooter(input);
-            // Other writers may have that list in every chunk, but PyArrow has no empty one.
-            boolean mayOwnAllGroups = Strings.nullToEmpty(footer.created_by).startsWith("parquet-cpp")
+            // Other writers may have that list in every chunk, but these have no empty one.
+            boolean mayOwnAllGroups = Strings.nullToEmpty(footer.created_by).matches("(parquet-cpp|DuckDB|Polars).*")
                     && footer.row_groups.getFirst().columns.stream()
                             .anyMatch(chunk ->
                                     chunk.isSetMeta_data() && List.of().equals(chunk.meta_data.key_value_metadata));

@@ -103,6 +103,10 @@ class SourceFileTest {
             ,name~0,a => => column_1 bigint, name text / 0|a
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
+            amount~""~1.5~""~~2.25~"" => => amount numeric(38,2) / \\N / 1.50 / \\N / 2.25 / \\N
+            ""~7~8 => --no-header => column_1 bigint / \\N / 7 / 8
+            ""~name~Elm~"" => => name text / Elm / \\N
+            id,name~1,a~""~"",""~2,b => => id bigint, name text / 1|a / 2|b
             id,name~1,a~~(1 rows affected) => => id bigint, name text / 1|a
             id,n~1,a~~1 row selected.~id,n~2,b~~1 row selected. => => id bigint, n text / 1|a / 2|b
             note~a~1 row selected.~~7 rows selected. => => note text / a / 1 row selected. / 7 rows selected.
@@ -252,6 +256,24 @@ class SourceFileTest {
 
         assertThat(formatRows(file, List.of(new CopyColumn("v", DataType.DATE, true))))
                 .endsWith(" / 2024-01-31 / 2024-02-01 / 2024-02-03");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"19%, 19, true", "19, 19%, true", "19%, NULL, false", "19%, '', false", "$19, 19, false"})
+    void comparesTheUnitsOfAllFiles(String firstValue, String secondValue, boolean isRefused) throws IOException {
+        Files.writeString(directory.resolve("a.csv"), "id,rate\n1," + firstValue);
+        Files.writeString(directory.resolve("b.csv"), "id,rate\n2," + secondValue);
+        List<CopyColumn> columns =
+                List.of(new CopyColumn("id", DataType.BIGINT, true), new CopyColumn("rate", DataType.NUMERIC, true));
+        List<SourceFile> files = openFiles(directory, null);
+        formatRows(files.getFirst(), columns);
+
+        if (isRefused) {
+            assertThatThrownBy(() -> formatRows(files.getLast(), columns))
+                    .hasMessageContainingAll("b.csv", "are mixed");
+        } else {
+            assertThat(formatRows(files.getLast(), columns)).contains(" / 2|");
+        }
     }
 
     @Test
@@ -625,7 +647,7 @@ class SourceFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"no_group", "empty_group"})
+    @ValueSource(strings = {"no_group", "empty_group", "duckdb"})
     void readsEmptyPyArrowFileThatFastparquetAppendedTo(String suffix) throws IOException {
         assertThat(readFile(Path.of("src/test/resources/load/fastparquet_appended_" + suffix + ".parquet"), null))
                 .isEqualTo("n bigint, flag boolean / 0|t");
