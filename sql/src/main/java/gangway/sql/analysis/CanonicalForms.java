@@ -83,6 +83,8 @@ final class CanonicalForms {
         if (!(node instanceof Cast(Expression operand, DataType type, boolean isExplicit))
                 || type.kind() == TypeKind.ARRAY
                 || type.precision() != DataType.UNSPECIFIED
+                // This is the analyzed form of round(), which changes the value.
+                || (isExplicit && type.hasFixedScale())
                 || !TypeCoercion.canCoerce(operand.type(), type, CoercionContext.IMPLICIT)) {
             return node;
         }
