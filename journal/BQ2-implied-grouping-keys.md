@@ -24,11 +24,14 @@ Three kinds of difference remain. Each decides only whether an expression reads 
 |---|---|---|
 | PostgreSQL's planner simplifies a key, and then does not find it. | Under `ROLLUP (coalesce(2, k))`, its total has NULL for the key and 3 for the key plus 1. | Not imitated: that takes its constant folding. |
 | Its answer depends on the plan. | `EXISTS (… WHERE x = length(s))` reads the key `length(s)`, but not with `OFFSET 0`. | Gangway always gives the second answer. |
-| Only one system takes two spellings for equal, and the columns are keys too. | A negation inside or beside a subquery; a cast of a constant, or to its own type; a window that sorts by an uncorrelated key; `f::numeric(8,1)`, which in PostgreSQL contains `f::numeric`. | Open: the analyzed form lacks these distinctions. Without the columns as keys, a cast can give 42803. |
+| Only one system takes two spellings for equal, and the columns are keys too. | A negation inside or beside a subquery; a cast of a constant, or to its own type; a window that sorts by an uncorrelated key; a unary `+`. | Open: the analyzed form lacks these distinctions. Without the columns as keys, a cast can give 42803. |
 
 The first fix read the key `v::text` for only one operand of `nullif(v, v)`, missed a key beside `NOT` of a grouped column, and merged
 `NOT` into a condition on a key with a subquery. Further generated queries showed these, and they are fixed. Two cases of the kinds above had agreed with
 PostgreSQL before: `a IS NOT DISTINCT FROM b` under its negation as a key, and `NOT (k IN (c, (SELECT 2)))` in a `CASE` whose key says `NOT IN`.
+
+As in PostgreSQL, `f::numeric(8,1)` now contains the key `f::numeric`. With that and [DP1](DP1-rounded-value-matches-its-operand.md), 1 of 4,911
+generated queries with casts of keys differs instead of 35: `v::varchar` of a `varchar(10)` under the key `v::varchar(10)::text`.
 
 ## Test
 

@@ -1,9 +1,11 @@
 package gangway.sql.analysis;
 
 import com.google.common.collect.ImmutableBiMap;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
+import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
@@ -95,6 +97,9 @@ final class GroupedColumns {
             return expression;
         }
         Expression key = findWrittenKey(expression, parent == null ? null : WrittenConditions.removeMarker(parent));
+        if (key == null && expression instanceof Cast cast) {
+            key = applyModifiersToKey(cast);
+        }
         if (key != null) {
             return key;
         }
@@ -123,6 +128,18 @@ final class GroupedColumns {
         return key != null || (parent != null && CanonicalForms.isOmittedCast(parent, operand))
                 ? key
                 : strictKeys.findKey(operand);
+    }
+
+    /** Returns {@code cast} of the key that lacks only its modifiers: in PostgreSQL, {@code f::numeric(8,1)} contains {@code f::numeric}. */
+    private @Nullable Expression applyModifiersToKey(Cast cast) {
+        DataType type = cast.type();
+        if (!cast.isExplicit()
+                || type.precision() == DataType.UNSPECIFIED
+                || type.kind() == cast.operand().type().kind()) {
+            return null;
+        }
+        Expression key = strictKeys.findKey(new Cast(cast.operand(), TypeCoercion.removeModifiers(type), true));
+        return key == null ? null : new Cast(key, type, true);
     }
 
     /** PostgreSQL merges no {@code NOT} into a condition that is a key itself. */
