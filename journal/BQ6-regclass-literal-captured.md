@@ -16,14 +16,16 @@ For each schema in turn, the lookup tried the dependencies and then the catalog.
 
 It tries the dependencies in all schemas first. A rename adds no dependency that could capture another of the view's names.
 
-Still open if the view also reads the table with its schema ([CD3](CD3-dependency-captures-regclass-literal.md)): the stored view then equals
-an older one whose literal names the other table. Qualifying the literal in the stored text would fix new views, and is untried.
+That precedence does not apply if the view also reads the table with its schema ([CD3](CD3-dependency-captures-regclass-literal.md)).
+`CREATE VIEW` then qualifies the literal in the stored text, unless its schema is the first of the path.
+
+No fix is possible for such a view from before 0.5.0: its stored form equals that of a view whose literal always named the other table.
 
 ## Test
 
-`ViewTextTest.laterTableInTheSearchPathCapturesNoName` failed without the fix.
-`laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema` is expected to fail.
+`ViewTextTest.laterTableInTheSearchPathCapturesNoName` and `laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema` failed without
+the fix. The test of CD3 shows how an older view is read.
 
 ## Cost
 
-None.
+`pg_get_viewdef` shows the schema in such a literal.

@@ -23,4 +23,4 @@ A dependency that the text names with its schema has no precedence.
 
 ## Cost
 
-BQ6 is open again for such a table, as in 0.4.0.
+BQ6 remains for such a table in a view from before 0.5.0.

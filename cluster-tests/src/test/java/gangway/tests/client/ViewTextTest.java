@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stored text of a view, and the text that {@code pg_get_viewdef} exports, mean what its query meant. */
 class ViewTextTest extends ClientTestBase {
@@ -130,9 +129,6 @@ class ViewTextTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BQ6: the literal shares the dependency of a qualified name",
-            withExceptions = AssertionError.class)
     void laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema() throws SQLException {
         client.execute(
                 "SET search_path = archive, sales",
@@ -140,6 +136,10 @@ class ViewTextTest extends ClientTestBase {
                 "CREATE TABLE archive.orders (id int)");
 
         client.assertRows("TABLE report", "t|2");
+        client.execute("ALTER TABLE sales.orders RENAME TO moved", "CREATE TABLE sales.orders (id int)");
+        client.assertRows("TABLE report", "t|2");
+        assertThat(client.queryRows("SELECT pg_get_viewdef('report'::regclass)").getFirst())
+                .contains("'sales.moved'::regclass = 'sales.moved'::regclass");
     }
 
     @Test

@@ -9,6 +9,7 @@ import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
+import gangway.expression.text.SqlQuoting;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
@@ -47,12 +48,17 @@ public final class StoredTexts {
         context.references.startRecording(literalSource);
     }
 
-    /** Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}. */
+    /**
+     * Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}.
+     * A {@code regclass} literal gets its schema if a later relation could capture it.
+     */
     public static String bindQuery(
             String sql, RelationResolver relations, List<String> searchPath, SessionValues session) {
         StoredTexts texts = new StoredTexts(relations::findRelation);
         texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
-        return texts.replaceSessionLiterals(sql, session);
+        SqlEditor editor = new SqlEditor(sql);
+        texts.qualifyRegclassLiterals(editor, searchPath);
+        return texts.replaceSessionLiterals(editor, session);
     }
 
     /** Returns the relations that the {@code regclass} literals of {@code sql} name. */
@@ -84,7 +90,7 @@ public final class StoredTexts {
         }
         StoredTexts texts = new StoredTexts(_ -> null);
         texts.context.references.recordCoercions(WriteAnalyzer.analyzeDefault(texts.context, column));
-        return column.withDefault(texts.replaceSessionLiterals(column.defaultSql(), session));
+        return column.withDefault(texts.replaceSessionLiterals(new SqlEditor(column.defaultSql()), session));
     }
 
     /** Returns the default of {@code column} in a form that keeps its type when the column's type changes. */
@@ -197,8 +203,22 @@ public final class StoredTexts {
         }
     }
 
-    private String replaceSessionLiterals(String sql, SessionValues session) {
-        SqlEditor editor = new SqlEditor(sql);
+    /** A dependency that the text names with its schema has no precedence over an earlier schema of {@code searchPath}. */
+    private void qualifyRegclassLiterals(SqlEditor editor, List<String> searchPath) {
+        List<String> userSchemas = searchPath.stream()
+                .filter(schema -> !schema.equals(TableAnalyzer.SYSTEM_SCHEMA))
+                .toList();
+        context.references.getRegclassRelations(null).forEach((position, relation) -> {
+            QualifiedName name = relation.name();
+            if (userSchemas.indexOf(name.schema()) > 0 && editor.containsQualifiedName(name.schema(), name.name())) {
+                editor.replaceString(
+                        position,
+                        SqlQuoting.quoteIdentifier(name.schema()) + "." + SqlQuoting.quoteIdentifier(name.name()));
+            }
+        });
+    }
+
+    private String replaceSessionLiterals(SqlEditor editor, SessionValues session) {
         context.references.getSessionLiterals().forEach((position, literal) -> {
             Expression text = TypeCoercion.coerce(literal, DataType.TEXT, CoercionContext.EXPLICIT);
             editor.replaceString(position, (String) requireNonNull(Evaluator.evaluateConstant(text, () -> session)));

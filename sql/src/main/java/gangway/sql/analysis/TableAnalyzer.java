@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of tables, views and {@code WITH} items. */
 final class TableAnalyzer {
-    private static final String SYSTEM_SCHEMA = "pg_catalog";
+    static final String SYSTEM_SCHEMA = "pg_catalog";
 
     private final AnalysisContext context;
     private final Scope scope;
