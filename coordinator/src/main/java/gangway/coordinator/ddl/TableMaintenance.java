@@ -35,6 +35,7 @@ final class TableMaintenance {
     /** Returns the command tag. */
     String maintainTables(SchemaStatement.Maintain statement) {
         List<TableDefinition> tables = selectTables(statement);
+        requireColumns(statement, tables);
         if (statement.options().contains("vacuum")) {
             vacuumTables(tables, statement.options().contains("full"));
         }
@@ -43,6 +44,16 @@ final class TableMaintenance {
                     table, /* skipsDroppedTable= */ statement.tables().isEmpty()));
         }
         return statement.commandTag();
+    }
+
+    /** Checks the column lists of the selected {@code tables}. All columns are analyzed regardless. */
+    private void requireColumns(SchemaStatement.Maintain statement, List<TableDefinition> tables) {
+        CatalogView view = session.getCatalogView();
+        for (SchemaStatement.Maintain.Target target : statement.tables()) {
+            if (view.requireRelation(target.name()) instanceof TableDefinition table && tables.contains(table)) {
+                target.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
+            }
+        }
     }
 
     private void analyzeTable(TableDefinition table, boolean skipsDroppedTable) {
@@ -75,7 +86,9 @@ final class TableMaintenance {
                         .filter(table ->
                                 !CatalogView.isTemporarySchema(table.name().schema()))
                         .toList()
-                : statement.tables().stream().map(view::requireRelation).toList();
+                : statement.tables().stream()
+                        .map(target -> view.requireRelation(target.name()))
+                        .toList();
         List<TableDefinition> tables = new ArrayList<>();
         for (Relation relation : relations) {
             if (relation instanceof TableDefinition table && view.getAccess().isOwner(table)) {

@@ -53,7 +53,10 @@ public sealed interface SchemaStatement extends Statement {
             @Nullable String text) implements SchemaStatement {}
 
     /** {@code ANALYZE} or {@code VACUUM}, as {@code commandTag} says. The options include {@code analyze} and {@code full}. */
-    record Maintain(String commandTag, Set<String> options, List<ObjectName> tables) implements SchemaStatement {}
+    record Maintain(String commandTag, Set<String> options, List<Target> tables) implements SchemaStatement {
+        /** {@code columnNames} is empty if the statement has no column list. */
+        public record Target(ObjectName name, List<String> columnNames) {}
+    }
 
     enum ObjectKind {
         TABLE,

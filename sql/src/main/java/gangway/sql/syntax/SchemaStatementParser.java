@@ -304,10 +304,7 @@ final class SchemaStatementParser {
                 Set.copyOf(options),
                 tokens.isAtStatementEnd()
                         ? List.of()
-                        : tokens.parseList(() -> {
-                            ObjectName table = tokens.parseQualifiedName();
-                            tokens.parseOptionalColumnNames();
-                            return table;
-                        }));
+                        : tokens.parseList(() ->
+                                new Maintain.Target(tokens.parseQualifiedName(), tokens.parseOptionalColumnNames())));
     }
 }
