@@ -1,4 +1,4 @@
-# CF2: set_config is skipped under EXISTS, and equal calls run once (open)
+# CF2: set_config was skipped under EXISTS, and calls run in another order (partly open)
 
 ## Found by
 
@@ -6,20 +6,25 @@ The independent test of the fix of [AC1](AC1-unused-call-is-dropped.md). 0.4.0 h
 
 ## Symptom
 
-`EXISTS (SELECT 1 FROM set_config(…))` sets nothing. Of three calls for one setting, the third is skipped if it equals the first.
+`EXISTS (SELECT 1 FROM set_config(…))` set nothing. Of three calls for one setting, the second prevailed if the third equaled the first.
 
 ## Cause
 
-Inferred, not traced: the analysis drops the columns of `EXISTS`, and equal expressions are merged, outside the check of AC1.
+`SubqueryJoins` removed the unused columns and the order of an `EXISTS` or `IN` subquery before the check of AC1. A repeated volatile
+item became a shared value, which is computed before the other items.
 
 ## Fix
 
-None was tried.
+An operator with such a call stays in the subquery, so that the statement gets 0A000. A repeated item with a side effect stays at its position.
+
+Still open: calls in different subqueries, `FROM` items or repeated aggregates all run, but in the order of the plan. A refusal of such statements was
+rejected unbuilt: PostgreSQL documents no order either, and it would also refuse those whose order does not matter.
 
 ## Test
 
-`SqlDifferenceTest.runsEachOfTwoEqualCallsOfSetConfig` is expected to fail.
+Three statements of `side_effects.slt` and `SqlDifferenceTest.runsEachOfTwoEqualCallsOfSetConfig` failed without the fix.
+`runsTheSetConfigOfASubqueryInTheWrittenOrder` is expected to fail.
 
 ## Cost
 
-None.
+`EXISTS (SELECT set_config(…))` gets 0A000, where PostgreSQL skips the call.

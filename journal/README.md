@@ -177,7 +177,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
 - [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [CF1: current_setting saw a set_config that PostgreSQL runs later](CF1-setting-read-too-late.md)
-- [CF2: set_config is skipped under EXISTS, and equal calls run once (open)](CF2-merged-or-dropped-set-config.md)
+- [CF2: set_config was skipped under EXISTS, and calls run in another order (partly open)](CF2-merged-or-dropped-set-config.md)
 - [CF3: a write waits for a hung disk after another replica was repaired (open)](CF3-write-keeps-its-required-replicas.md)
 - [DL1: pg_settings showed timeouts with a unit](DL1-timeout-units-in-pg-settings.md)
 - [DB1: the loader swapped day and month after a compact date](DB1-dates-after-a-compact-date.md)
@@ -191,6 +191,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired (open)](DC1-aborted-commit-is-not-repaired.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)
 - [DP2: ANALYZE accepted a column that does not exist](DP2-analyze-ignores-its-column-list.md)
+- [DP3: a cast to an interval with fields loses the column name (open)](DP3-name-of-an-interval-cast.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)
 - [HC1: A transaction committed although its WITH HOLD cursor failed](HC1-held-cursor-fails-after-commit.md)

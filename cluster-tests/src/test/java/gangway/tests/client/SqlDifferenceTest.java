@@ -73,12 +73,28 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("CF2")
     void runsEachOfTwoEqualCallsOfSetConfig() throws SQLException {
         client.execute(
                 "SELECT set_config('app.order', 'a', false), set_config('app.order', 'b', false), set_config('app.order', 'a', false)");
 
         client.assertRows("SHOW app.order", "a");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CF2: a subquery runs before the select list", withExceptions = AssertionError.class)
+    void runsTheSetConfigOfASubqueryInTheWrittenOrder() throws SQLException {
+        client.execute(
+                "SELECT set_config('app.position', 'a', false), (SELECT set_config('app.position', 'b', false))");
+
+        client.assertRows("SHOW app.position", "b");
+    }
+
+    @Test
+    @ExpectedToFail(value = "DP3: the column is named interval", withExceptions = SQLException.class)
+    void castToAQualifiedIntervalKeepsTheColumnName() throws SQLException {
+        client.assertRows(
+                "SELECT delay FROM (SELECT delay::interval(0) FROM (SELECT interval '1.4 s' AS delay) d) s",
+                "00:00:01");
     }
 
     @Test

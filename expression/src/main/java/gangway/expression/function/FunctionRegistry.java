@@ -166,6 +166,10 @@ public final class FunctionRegistry {
         return FunctionCatalog.getDefinition(call.signature()).hasSideEffect();
     }
 
+    public static boolean containsSideEffect(Expression expression) {
+        return Expressions.containsNode(expression, node -> node instanceof Call call && hasSideEffect(call));
+    }
+
     /** Returns whether {@code call} is NULL whenever one of its arguments is. */
     public static boolean isStrict(Call call) {
         return FunctionCatalog.getDefinition(call.signature()).isStrict();

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.QueryNode.Generate;
@@ -156,12 +158,23 @@ final class SelectAnalyzer {
                         fields.stream().anyMatch(field -> field.value().equals(value));
                 itemValues.put(item.expression(), value);
                 fields.add(new Field(
-                        context.columnNames.deriveName(item), isRepeated ? context.shareIfVolatile(value) : value));
+                        context.columnNames.deriveName(item), isRepeated ? separateItem(value, fields.size()) : value));
             }
             SelectList.checkColumnCount(fields.size());
         }
         context.references.recordColumns(Field.getValues(fields));
         return new SelectList(fields);
+    }
+
+    /** Returns a form of the repeated {@code value} that is evaluated separately from the earlier items, if it is volatile. */
+    private Expression separateItem(Expression value, int itemIndex) {
+        if (!FunctionRegistry.containsSideEffect(value)) {
+            return context.shareIfVolatile(value);
+        }
+        // A shared value would run before the earlier items. This guard is always true, and differs for each item.
+        return SubqueryGuards.guardValue(
+                new Expression.Not(new Expression.IsNull(new Expression.Constant((long) itemIndex, DataType.BIGINT))),
+                value);
     }
 
     private List<Field> expandStar(Star star) {

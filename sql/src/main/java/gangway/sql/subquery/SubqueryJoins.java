@@ -14,6 +14,7 @@ import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.ColumnAllocator;
@@ -176,6 +177,10 @@ public final class SubqueryJoins {
 
     /** Removes the top operators that cannot change whether a row satisfies {@code test}. */
     private static QueryNode simplifyQuery(QueryNode query, Expression test) {
+        if (QueryNodes.getExpressions(query).stream().anyMatch(FunctionRegistry::containsSideEffect)) {
+            // The planner must see the call, to refuse the statement if the call would not run.
+            return query;
+        }
         BitSet usedIds = Expressions.getColumnIndexes(test);
         return switch (query) {
             case Extend extend
