@@ -17,7 +17,11 @@ stopped at the first match, and a guarded conjunct ran after the others.
 
 ## Fix
 
-None was tried. Keeping the guards of a subquery without joins might restore the example.
+Two attempts failed. Of 2,296 generated statements on data with bad rows, 87 fail that 0.4.0 answers, all with `EXISTS`. Both attempts restored those.
+
+- Guards instead of the gate, for a subquery without joins, made 104 other statements fail, for example by an overflow in a branch that no row takes.
+- Guards and the gate together, for an `EXISTS` without joins, made none fail. But they bring back the nested loop of 0.4.0: on tables of
+  200,000 valid rows, five generated statements took over 4 s instead of at most 0.21 s.
 
 ## Test
 
