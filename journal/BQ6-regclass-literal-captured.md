@@ -24,7 +24,7 @@ No fix is possible for such a view from before 0.5.0: its stored form equals tha
 ## Test
 
 `ViewTextTest.laterTableInTheSearchPathCapturesNoName` and `laterTableCapturesNoLiteralOfATableThatIsReadWithItsSchema` failed without
-the fix. The test of CD3 shows how an older view is read.
+the fix. `AnalyzerTest.laterTableDoesNotCaptureAnOldRegclassLiteral` is expected to fail.
 
 ## Cost
 

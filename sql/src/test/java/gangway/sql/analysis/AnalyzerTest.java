@@ -181,6 +181,17 @@ final class AnalyzerTest {
 
     @Test
     void qualifiedDependencyDoesNotCaptureAnOldRegclassLiteral() {
+        assertOldRegclassLiteralNames(new QualifiedName("sales", "t"));
+    }
+
+    /** Here {@code sales.t} is newer than the view, which the stored view does not record. */
+    @Test
+    @ExpectedToFail(value = "BQ6", withExceptions = AssertionError.class)
+    void laterTableDoesNotCaptureAnOldRegclassLiteral() {
+        assertOldRegclassLiteralNames(new QualifiedName("archive", "t"));
+    }
+
+    private static void assertOldRegclassLiteralNames(QualifiedName expectedName) {
         ViewDefinition view = new ViewDefinition(
                 3,
                 new QualifiedName("sales", "report"),
@@ -195,7 +206,7 @@ final class AnalyzerTest {
                                 ? null
                                 : new TableDefinition(name.hashCode(), name, COLUMNS, new Distribution.Replicated())))
                 .map(Relation::name)
-                .containsExactly(new QualifiedName("sales", "t"));
+                .containsExactly(expectedName);
     }
 
     private static ViewDefinition createRollupView(String type, String selectedText, String keyText) {
