@@ -61,6 +61,8 @@ final class SplitSequence implements AutoCloseable {
      * @param authorization tells whether the statement, which may have been bound again, holds in the splits' version
      */
     long startAttempt(DistributedPlan newPlan, Catalog catalog, long committedVersion, Authorization authorization) {
+        // An attempt whose ticket was lost ends without onAttemptLost.
+        closeRunningOutput();
         SplittablePlan previousPlan = plan;
         plan = isAbandoned ? null : SplittablePlan.findCut(newPlan, catalog);
         if (plan == null
