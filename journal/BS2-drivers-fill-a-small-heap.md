@@ -1,4 +1,4 @@
-# BS2: the drivers of concurrent queries filled a small heap (partly open)
+# BS2: the drivers of concurrent queries filled a small heap
 
 ## Found by
 
@@ -24,15 +24,30 @@ drivers of 96 still filled the heap. Above one per 2 MiB, a busy driver without 
 | Those that have spilled | 4 had ended after 100 s, on cores shared with another test | Succeeded |
 | Busy ones without output (chosen) | Succeeded in 34 s | Succeeded |
 
-Those runs had four cores. On 32, the 96 queries stall: 26 had ended after 70 s, one ran out of heap, and workers missed keep-alives. A worker then
-held 650,000 descriptors of spilled pages, about 40 MB that nothing counts. The reservations probably make operators spill tiny pages. No fix was built for that.
+Those runs had four cores. On 32, the 96 queries still stalled, and some ran out of heap. Up to 80 drivers needed no reservation, and 70 of them
+beside a full pool kept 114 MB alive, more than the old generation. 24 MB were descriptors of 420,000 tiny pages: an operator that is refused
+memory flushes the buffers of all 128 partitions.
+
+Above one driver per 4 MiB of heap, a query therefore reserves 8 MiB at a task's first spill, which its operators may use. That limits how many
+spill at once, and gives them room for larger pages.
+
+| Reservation at a spill | 96 queries on 32 cores | Spilling queries that stream their rows, 100 at once |
+|---|---|---|
+| None | In four runs, one succeeded. The others had 0, 4 and 31 results after 31 to 50 s. | Succeeded |
+| 4 MiB that operators cannot use | 58 had ended after 50 s | Not run |
+| 8 MiB, from the whole overdraft | Succeeded | 4 of 300 got 53200 |
+| 8 MiB, refused earlier for a team above its share (chosen) | Succeeded in all runs, in 19 to 44 s | Succeeded |
+
+The 96 queries take 50 to 60 s on two cores. Descriptors and the buffers of drivers remain uncounted: with 240 queries, all succeeded,
+but 146 of a worker's 158 MiB were briefly alive.
 
 ## Test
 
-`SpaceShortageTest.finishesQueriesWhoseDriversExceedTheHeap` failed without the fix. `finishesQueriesWhoseFirstDriversExceedTheHeap` is expected
-to fail. It has 240 queries, because the outcome for 96 depends on the core count.
+`SpaceShortageTest.finishesQueriesWhoseDriversExceedTheHeap` failed without `DriverLimit`, and `finishesQueriesWhoseFirstDriversExceedTheHeap`
+on 32 cores without the reservation at a spill. No test has 240 queries, because their 100 to 120 s are too close to the clients' timeout.
+`MemoryPoolTest` covers the accounting.
 
 ## Cost
 
-With less than 4 MiB of heap per thread, a busy worker runs fewer drivers per task. With less than 2 MiB it requeues more queries,
-and one that cannot be repeated, such as a large `COPY`, is then more likely to get 53200.
+With less than 4 MiB of heap per thread, a busy worker runs fewer drivers per task, and requeues more spilling queries. With less than 2 MiB it
+requeues others too. A query that cannot be repeated, such as a large `COPY`, is then more likely to get 53200.

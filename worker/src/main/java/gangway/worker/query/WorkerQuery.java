@@ -273,7 +273,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     @Override
-    public Quota getMemoryQuota() {
+    public MemoryPool.QueryMemory getMemoryQuota() {
         return memory;
     }
 

@@ -28,6 +28,7 @@ public final class DriverThread implements DriverContext, Waiter {
     private final ThreadPermits permits;
     private long permitSliceEndNanos;
     private boolean hasReservedMemory;
+    private boolean hasDetectedSpill;
 
     /** Set only during a {@link BlockingCall}: an interrupt anywhere else could close a channel that others share. */
     private @Nullable Thread interruptibleThread;
@@ -88,6 +89,13 @@ public final class DriverThread implements DriverContext, Waiter {
                 && !task.hasOutput()) {
             query.getMemoryQuota().reserve(DriverLimit.RESERVATION_BYTES);
             hasReservedMemory = true;
+        }
+        // Only the first spill is checked, so later queries do not requeue one that has made progress.
+        if (!hasDetectedSpill && task.hasSpilled()) {
+            hasDetectedSpill = true;
+            if (task.getDriverLimit().requiresSpillGuarantee() && !task.hasOutput()) {
+                query.getMemoryQuota().raiseGuarantee(DriverLimit.SPILL_GUARANTEE_BYTES);
+            }
         }
         if (thread.passCheckpoint()) {
             task.addDriver();

@@ -2,6 +2,8 @@ package gangway.worker.task;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.engine.context.Quota;
 import gangway.node.quota.ResourceOwner;
@@ -40,7 +42,7 @@ public final class MemoryPool {
 
     public QueryMemory openQuery(ResourceOwner owner, int permitCount) {
         queriesByTeam.add(owner.team());
-        return new QueryMemory(owner.team(), shared.openAccount(owner), bytesPerPermit * permitCount);
+        return new QueryMemory(owner, shared.openAccount(owner), bytesPerPermit * permitCount);
     }
 
     public CollectionThrottle getThrottle() {
@@ -69,16 +71,16 @@ public final class MemoryPool {
         return shared.getReservedBytes();
     }
 
-    /** The memory of one query. Its account holds what exceeds the guaranteed bytes. */
+    /** The memory of one query. Its account holds what it uses or is guaranteed beyond the shares of its permits. */
     public final class QueryMemory implements Quota, AutoCloseable {
-        private final String team;
+        private final ResourceOwner owner;
         private final SharedResource.Account account;
-        private final long guaranteedBytes;
+        private long guaranteedBytes;
         private long usedBytes;
         private boolean isClosed;
 
-        private QueryMemory(String team, SharedResource.Account account, long guaranteedBytes) {
-            this.team = team;
+        private QueryMemory(ResourceOwner owner, SharedResource.Account account, long guaranteedBytes) {
+            this.owner = owner;
             this.account = account;
             this.guaranteedBytes = guaranteedBytes;
         }
@@ -108,11 +110,31 @@ public final class MemoryPool {
             usedBytes -= byteCount;
         }
 
+        /**
+         * Raises the guaranteed bytes to {@code byteCount}, or to a quarter of the limit for one query if that is less. Throws like
+         * {@link #reserve}. A team above its share is refused before the overdraft is full, because queries that can no longer be
+         * requeued need that.
+         */
+        synchronized void raiseGuarantee(long byteCount) {
+            long maxBytes = shared.getLimits().maxAccountBytes();
+            long newGuaranteedBytes = Math.min(byteCount, maxBytes / 4);
+            long missingBytes = newGuaranteedBytes - Math.max(usedBytes, guaranteedBytes);
+            if (missingBytes > 0 && !account.tryReserve(missingBytes, maxBytes)) {
+                if (!owner.hasPriority() && !account.isWithinShare(missingBytes, maxBytes)) {
+                    SqlError error = account.createShortageError();
+                    owner.onRevoked().accept(error);
+                    throw new SqlException(error);
+                }
+                account.reserve(missingBytes);
+            }
+            guaranteedBytes = Math.max(guaranteedBytes, newGuaranteedBytes);
+        }
+
         @Override
         public synchronized void close() {
             if (!isClosed) {
                 isClosed = true;
-                queriesByTeam.remove(team);
+                queriesByTeam.remove(owner.team());
             }
             account.close();
         }

@@ -15,7 +15,7 @@ public interface QueryContext {
 
     NodeAddress getAddress(int workerIndex);
 
-    Quota getMemoryQuota();
+    MemoryPool.QueryMemory getMemoryQuota();
 
     Quota getDiskQuota();
 

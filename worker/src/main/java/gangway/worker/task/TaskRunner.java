@@ -121,6 +121,10 @@ public final class TaskRunner implements TaskContext {
         return output.getRowCount() > 0;
     }
 
+    boolean hasSpilled() {
+        return execution != null && execution.getSpilledBytes() > 0;
+    }
+
     boolean isThrottled() {
         return services.memoryPool().getThrottle().mustWait(query.getGrant().team());
     }
