@@ -155,7 +155,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
 - [BQ6: a later table captured a view's regclass literal (partly open)](BQ6-regclass-literal-captured.md)
 - [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
-- [BS2: the drivers of concurrent queries filled a small heap (partly open)](BS2-drivers-fill-a-small-heap.md)
+- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
 - [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
@@ -189,6 +189,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DB6: the loader omitted the NULL rows of a one-column file](DB6-null-rows-of-one-column.md)
 - [DB7: percentages and plain numbers were mixed across files](DB7-percentages-across-files.md)
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired (open)](DC1-aborted-commit-is-not-repaired.md)
+- [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)
 - [DP2: ANALYZE accepted a column that does not exist](DP2-analyze-ignores-its-column-list.md)
 - [DP3: a cast to an interval with fields loses the column name (open)](DP3-name-of-an-interval-cast.md)
