@@ -179,6 +179,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CF1: current_setting saw a set_config that PostgreSQL runs later](CF1-setting-read-too-late.md)
 - [CF2: set_config was skipped under EXISTS, and calls run in another order (partly open)](CF2-merged-or-dropped-set-config.md)
 - [CF3: a write waits for a hung disk after another replica was repaired (open)](CF3-write-keeps-its-required-replicas.md)
+- [DA1: the write history ended the managers](DA1-write-history-ends-managers.md)
+- [DH1: open transactions retain write history on a coordinator (open)](DH1-open-transactions-retain-history.md)
 - [DL1: pg_settings showed timeouts with a unit](DL1-timeout-units-in-pg-settings.md)
 - [DB1: the loader swapped day and month after a compact date](DB1-dates-after-a-compact-date.md)
 - [DB2: psycopg could not read the rows of a binary COPY](DB2-binary-copy-header-message.md)

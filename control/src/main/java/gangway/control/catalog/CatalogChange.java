@@ -151,8 +151,11 @@ public sealed interface CatalogChange {
     /** Makes compaction remove the table's deleted rows and, with {@code includesAllSegments}, rewrite all others too. */
     record RequestRewrite(long tableId, boolean includesAllSegments) implements StorageChange {}
 
-    /** Forgets the commits up to {@code catalogVersion}, which every open write has seen. The managers add it to commits. */
+    /** Forgets the commits up to {@code catalogVersion}. A deletion or {@code MERGE} that has not seen them then conflicts. */
     record TrimHistory(long tableId, long catalogVersion) implements StorageChange {}
+
+    /** Keeps only one summary of the keys that the table's {@link WriteHistory} has, to save heap. The managers issue it. */
+    record CoarsenHistory(long tableId) implements StorageChange {}
 
     /** Makes the rest of its commit retain the removed files of versions up to {@code pinnedVersion}. The managers add it. */
     record RetainFiles(long pinnedVersion) implements StorageChange {

@@ -24,9 +24,8 @@ public final class EncodedSizes {
     }
 
     static long estimateTable(Table table) {
-        long columnBytes = RECORD_BYTES * table.definition().columns().size();
-        long byteCount = columnBytes * (1 + table.history().insertions().size())
-                + table.history().deletionBytes()
+        long byteCount = RECORD_BYTES * table.definition().columns().size()
+                + table.history().estimateHeapBytes(table.definition().getShardCount())
                 + STATISTICS_BYTES * table.statistics().size();
         for (Write write : table.writes().getContents().writes()) {
             byteCount += RECORD_BYTES + write.counts().length;

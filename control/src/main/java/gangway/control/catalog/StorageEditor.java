@@ -30,6 +30,12 @@ final class StorageEditor {
                     draft.putTable(table.withHistory(table.history().trimThrough(catalogVersion)));
                 }
             }
+            case CatalogChange.CoarsenHistory(long tableId) -> {
+                Table table = draft.tables.get(tableId);
+                if (table != null) {
+                    draft.putTable(table.withHistory(table.history().coarsenInsertions()));
+                }
+            }
             case CatalogChange.RequireUnchanged(long tableId, int schemaVersion, long catalogVersion) -> {
                 Table table = draft.requireTable(tableId);
                 WriteValidator.checkSchemaVersion(table, schemaVersion);

@@ -13,6 +13,7 @@ import org.pcollections.TreePVector;
 
 /**
  * The recent commits of a table with which an open write may conflict. It is empty while there is no such write.
+ * {@link WriteHistoryIndex} limits the total of all tables.
  *
  * @param completeAfterVersion every commit of a later catalog version is listed
  * @param deletionBytes the estimated size of {@code deletions}
@@ -25,6 +26,11 @@ public record WriteHistory(
     private static final int DELETION_OVERHEAD_BYTES = 100;
     private static final int MAX_INSERTION_COUNT = 256;
     private static final int MAX_HASH_COUNT = 2 * KeyHashes.MAX_COUNT;
+
+    private static final int INSERTION_OVERHEAD_BYTES = 256;
+    private static final int KEY_SUMMARY_BYTES = 160;
+    private static final int ID_SET_OVERHEAD_BYTES = 80;
+    private static final int MIN_ID_SET_BYTES = 24;
 
     /** The rows that a commit deleted, as in {@link WriteFootprint}. */
     public record Deletion(long commitVersion, Map<Integer, byte[]> idsByShard) {
@@ -75,6 +81,43 @@ public record WriteHistory(
             remainingInsertions = remainingInsertions.minus(0);
         }
         return new WriteHistory(removedVersion, remainingDeletions, remainingBytes, remainingInsertions);
+    }
+
+    /** Replaces the insertions by one without hashes, which conflicts with every write that any of them conflicts with. */
+    WriteHistory coarsenInsertions() {
+        if (insertions.isEmpty()) {
+            return this;
+        }
+        Map<Integer, KeySummary> keys = new TreeMap<>(insertions.getLast().keysByColumnId());
+        for (Insertion insertion : insertions) {
+            // A column without a summary may have any value.
+            keys.keySet().retainAll(insertion.keysByColumnId().keySet());
+            insertion
+                    .keysByColumnId()
+                    .forEach((columnId, summary) ->
+                            keys.computeIfPresent(columnId, (_, merged) -> merged.merge(summary)));
+        }
+        Insertion merged = new Insertion(insertions.getLast().commitVersion(), ImmutableMap.copyOf(keys), null);
+        return new WriteHistory(completeAfterVersion, deletions, deletionBytes, List.of(merged));
+    }
+
+    /** Returns whether {@link #trimThrough} would remove a commit. */
+    boolean hasCommitThrough(long version) {
+        return (!deletions.isEmpty() && deletions.getFirst().commitVersion() <= version)
+                || (!insertions.isEmpty() && insertions.getFirst().commitVersion() <= version);
+    }
+
+    /** Returns 0 if there are no commits. It does not visit the deletions, of which there may be 100,000. */
+    long estimateHeapBytes(int shardCount) {
+        long maxIdSetCount = Math.min((long) deletions.size() * shardCount, deletionBytes / MIN_ID_SET_BYTES);
+        long byteCount = deletionBytes + ID_SET_OVERHEAD_BYTES * maxIdSetCount;
+        for (Insertion insertion : insertions) {
+            KeyHashes keys = insertion.mergeKeys();
+            byteCount += INSERTION_OVERHEAD_BYTES
+                    + (long) KEY_SUMMARY_BYTES * insertion.keysByColumnId().size()
+                    + (keys == null ? 0 : (long) Long.BYTES * keys.hashes().length);
+        }
+        return byteCount;
     }
 
     List<Deletion> listDeletionsAfter(long version) {

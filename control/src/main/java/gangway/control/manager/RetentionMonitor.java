@@ -3,10 +3,11 @@ package gangway.control.manager;
 import com.google.common.collect.Iterables;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.VersionPins;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Finds the retained files whose pins have ended. */
+/** Finds the retained files and write histories whose pins have ended. */
 final class RetentionMonitor {
     private static final long CHECK_INTERVAL_MILLIS = 1_000;
     private static final int MAX_RELEASED_TABLE_COUNT = 1024;
@@ -34,6 +35,10 @@ final class RetentionMonitor {
                 .map(Map.Entry::getKey)
                 .limit(MAX_RELEASED_TABLE_COUNT)
                 .toList();
-        return tableIds.isEmpty() ? List.of() : List.of(new CatalogChange.ReleaseFiles(tableIds, pins));
+        List<CatalogChange> changes = new ArrayList<>(context.state.planHistoryReleases(MAX_RELEASED_TABLE_COUNT));
+        if (!tableIds.isEmpty()) {
+            changes.add(new CatalogChange.ReleaseFiles(tableIds, pins));
+        }
+        return changes;
     }
 }

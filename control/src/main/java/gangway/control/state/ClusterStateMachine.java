@@ -11,6 +11,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.catalog.WriteHistoryIndex;
 import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.Admission;
@@ -76,6 +77,7 @@ public final class ClusterStateMachine {
     private final AdmissionPass admissionPass;
     private final SnapshotPins pins;
     private final LogHistory history;
+    private final WriteHistoryIndex writeHistories;
     private final List<DeferredReply> deferredReplies;
 
     private final List<LostWrites> lostWrites;
@@ -92,6 +94,7 @@ public final class ClusterStateMachine {
         context.stateIndex = snapshot.stateIndex();
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
+        writeHistories = new WriteHistoryIndex(catalog);
         lostWrites = snapshot.lostWrites();
         absentManagers = snapshot.absentManagers();
         history = new LogHistory(context, snapshot.history());
@@ -128,6 +131,7 @@ public final class ClusterStateMachine {
             applyRecord(logRecord);
         }
         context.stateIndex++;
+        limitWriteHistories();
         tickets.enforceDeadlines(catalog);
         sendDeferredReplies();
         admissionPass.runPass(entry, catalog);
@@ -235,6 +239,17 @@ public final class ClusterStateMachine {
 
     public Set<Long> listSnapshotVersions() {
         return Set.copyOf(Lists.transform(pins.listPins(), SnapshotPins.Pin::catalogVersion));
+    }
+
+    /** Returns up to {@code maxCount} changes that remove write history which no snapshot or open write needs. */
+    public List<CatalogChange> planHistoryReleases(int maxCount) {
+        // The changes are applied later, when writes that start after this version may be open.
+        long pinnedVersion = Math.min(pins.getOldestCatalogVersion(), catalog.version());
+        Map<Long, Long> readVersionsByTableId = tickets.getOldestReadVersionsByTableId();
+        return writeHistories.planReleases(
+                catalog,
+                tableId -> Math.min(pinnedVersion, readVersionsByTableId.getOrDefault(tableId, Long.MAX_VALUE)),
+                maxCount);
     }
 
     public ReadResult readState(ReadRequest request) {
@@ -467,6 +482,14 @@ public final class ClusterStateMachine {
         return changes;
     }
 
+    /** From rule version 4, the write histories of all tables have a common limit. */
+    private void limitWriteHistories() {
+        if (context.ruleVersion > 3) {
+            List<CatalogChange> changes = writeHistories.planReductions(catalog);
+            publishCatalog(catalog.applyChanges(changes), changes);
+        }
+    }
+
     /** Makes a commit that may remove files retain them. Only the leader learns whether it reaches every log. */
     private void prependRetention(List<CatalogChange> changes) {
 
@@ -515,6 +538,7 @@ public final class ClusterStateMachine {
         boolean hasNewTeams = !newCatalog.teams().equals(catalog.teams());
         boolean hasNewWorkers = !newCatalog.workers().equals(catalog.workers());
         catalog = newCatalog;
+        writeHistories.trackChanges(catalog, changes);
         Event event = new Event.CatalogChanged(changes);
         coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
         if (hasNewTeams) {

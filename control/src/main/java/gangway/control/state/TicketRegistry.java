@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -396,6 +397,15 @@ public final class TicketRegistry {
                 .mapToLong(ticket -> ticket.grantCatalogVersion)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns {@link #getOldestReadVersion} for all tables that have an open write. */
+    Map<Long, Long> getOldestReadVersionsByTableId() {
+        Map<Long, Long> versionsByTableId = new HashMap<>();
+        for (LiveTicket ticket : ticketsByWriteId.values()) {
+            versionsByTableId.merge(ticket.request.deletedTableId(), ticket.grantCatalogVersion, Math::min);
+        }
+        return versionsByTableId;
     }
 
     List<Long> listOpenWriteIds() {

@@ -133,6 +133,7 @@ public final class Preconditions {
             case CatalogChange.AppendWrite _,
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.TrimHistory _,
+                    CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,
                     CatalogChange.ReleaseFiles _,
                     CatalogChange.AssignShard _,
