@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
-    private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|-?infinity");
+    private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|(?i:[-+]?infinity)");
     private static final Pattern SUFFIXED_ISO_DATE = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d.+");
     private static final Pattern LOCAL_ISO_TIMESTAMP = Pattern.compile("[-\\d]+[T ][\\d:.]+");
     private static final TextCodec UTC_CODEC =

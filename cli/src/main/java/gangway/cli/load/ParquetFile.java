@@ -13,6 +13,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file whose columns are scalars or lists of scalars. */
@@ -151,6 +153,9 @@ final class ParquetFile implements SourceFile {
                             readers.getColumnReader(index),
                             converters.get(index),
                             readCount);
+                    if (converters.get(index) == null) {
+                        recordPlainNumbers(targets.get(index), vectors[index], readers.getRecordCount());
+                    }
                 }
                 sink.acceptBatch(new Batch(readers.getRecordCount(), vectors));
                 readCount += readers.getRecordCount();
@@ -165,6 +170,19 @@ final class ParquetFile implements SourceFile {
         if (readCount != rowCount) {
             throw new LoadException(
                     "%s is corrupt: it has %s rows, but its footer states %s".formatted(path, readCount, rowCount));
+        }
+    }
+
+    /** Applies the check of units that a converter would apply to each value. */
+    private void recordPlainNumbers(CopyColumn target, Vector vector, int batchRowCount) throws LoadException {
+        boolean isNumber = isExactNumber(target.type()) || target.type().getRepresentation() == Representation.DOUBLE;
+        if (isNumber && !IntStream.range(0, batchRowCount).allMatch(vector::isNull)) {
+            try {
+                context.requireSingleUnit(target.name(), "");
+            } catch (SqlException exception) {
+                throw new LoadException(
+                        "%s, column \"%s\": %s".formatted(path, target.name(), exception.getMessage()), exception);
+            }
         }
     }
 

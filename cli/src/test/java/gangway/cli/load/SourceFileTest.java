@@ -207,6 +207,7 @@ class SourceFileTest {
             2024-01-31 10:00:00 +02:00~2024-01-31 10:00 Europe/Berlin | TIMESTAMPTZ | 2024-01-31 08:00:00+00 / 2024-01-31 09:00:00+00
             -infinity~2024-01-01T1030~2024-01-01 10:00 Europe/London | TIMESTAMP | -infinity / 2024-01-01 10:30:00 / 2024-01-01 10:00:00
             2024-01-01T0000~20240102~infinity~5000000-01-01 | DATE | 2024-01-01 / 2024-01-02 / infinity / 5000000-01-01
+            2024-02-01~Infinity~-Infinity~+infinity | DATE | 2024-02-01 / infinity / -infinity / infinity
             13/02/2024~infinity~03/02/2024 | DATE | 2024-02-13 / infinity / 2024-02-03
             20240131~2024-02-01~2 Feb 2024~NULL | DATE | 2024-01-31 / 2024-02-01 / 2024-02-02 / \\N
             0.10000000000000001 | DOUBLE | 0.1
@@ -274,6 +275,18 @@ class SourceFileTest {
         } else {
             assertThat(formatRows(files.getLast(), columns)).contains(" / 2|");
         }
+    }
+
+    @Test
+    void refusesAPercentageBesideAParquetInteger() throws IOException, SQLException {
+        writeFile("v\n19%");
+        writeParquet("SELECT 19::bigint AS v", "snappy");
+        List<CopyColumn> columns = List.of(new CopyColumn("v", DataType.NUMERIC, true));
+        List<SourceFile> files = openFiles(directory, null);
+        formatRows(files.getFirst(), columns);
+
+        assertThatThrownBy(() -> formatRows(files.getLast(), columns))
+                .hasMessageContainingAll("data.parquet", "are mixed");
     }
 
     @Test
