@@ -191,6 +191,9 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DB6: the loader omitted the NULL rows of a one-column file](DB6-null-rows-of-one-column.md)
 - [DB7: percentages and plain numbers were mixed across files](DB7-percentages-across-files.md)
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired (open)](DC1-aborted-commit-is-not-repaired.md)
+- [EB1: the loader refused `Infinity` among dates](EB1-capitalized-infinity.md)
+- [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
+- [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)
 - [DP2: ANALYZE accepted a column that does not exist](DP2-analyze-ignores-its-column-list.md)

@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -60,12 +61,18 @@ final class SharedQueries {
         if (!(node instanceof Shared(int id, QueryNode query))) {
             return QueryNodes.mapNode(node, this::replaceReferences, UnaryOperator.identity());
         }
-        return referencedIds.count(id) <= 1
-                ? replaceReferences(query)
-                : new SharedScan(
-                        id,
-                        QueryNodes.getOutputColumns(requireNonNull(queriesById.get(id))),
-                        QueryNodes.getOutputColumns(query));
+        if (referencedIds.count(id) <= 1) {
+            return replaceReferences(query);
+        }
+        List<ColumnReference> queryColumns = QueryNodes.getOutputColumns(requireNonNull(queriesById.get(id)));
+        List<ColumnReference> columns = QueryNodes.getOutputColumns(query);
+        checkState(
+                queryColumns.size() == columns.size(),
+                "the copies of shared query %s have %s and %s columns",
+                id,
+                queryColumns.size(),
+                columns.size());
+        return new SharedScan(id, queryColumns, columns);
     }
 
     /** Records what the references in a rewritten tree read. */

@@ -26,6 +26,8 @@ final class CommonTables {
         @Nullable
         Scope clauseScope;
 
+        int clauseCaseDepth;
+        int clauseKeySubqueryDepth;
         int referenceCount;
         int sharedId;
         boolean isWorthSharing;
@@ -61,6 +63,8 @@ final class CommonTables {
         }
         for (CommonTable table : tables) {
             getUsage(table).clauseScope = scope;
+            getUsage(table).clauseCaseDepth = context.caseDepth;
+            getUsage(table).clauseKeySubqueryDepth = context.keySubqueryDepth;
             getUsage(table).referenceCount = 0;
             getUsage(table).sharedId = context.allocator.createSharedId();
         }
@@ -106,9 +110,18 @@ final class CommonTables {
                     workTable.node(), Field.renameFields(workTable.fields(), table.columnNames(), name), List.of());
         }
         recursions.put(body, new RecursionAnalyzer(context, table, nextRecursionId++));
+        int caseDepth = context.caseDepth;
+        int keySubqueryDepth = context.keySubqueryDepth;
+        if (usage.isShared) {
+            // These depths change the columns of a query, and the copies of a shared one must have the same.
+            context.caseDepth = usage.clauseCaseDepth;
+            context.keySubqueryDepth = usage.clauseKeySubqueryDepth;
+        }
         AnalyzedQuery result = new QueryAnalyzer(context)
                 .analyzeTypedQuery(
                         table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
+        context.caseDepth = caseDepth;
+        context.keySubqueryDepth = keySubqueryDepth;
         recursions.remove(body);
         usage.referenceCount++;
         usage.isWorthSharing = !Repeatability.isRepeatable(result.node(), usage.sharedId)
