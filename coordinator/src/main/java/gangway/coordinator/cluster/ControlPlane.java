@@ -127,8 +127,14 @@ public final class ControlPlane {
     /** Commits likewise, and fails with SQLSTATE 23505 if one of the ids of {@code request} has been committed. */
     public CompletableFuture<Catalog> commitTransaction(
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
-        List<CatalogChange> committedChanges =
-                PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.limitStatistics(changes));
+        List<CatalogChange> committedChanges;
+        try {
+            committedChanges = PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.limitStatistics(changes));
+        } catch (RuntimeException | Error exception) {
+            // The caller no longer owns writeIds, so nothing else would end their tickets.
+            abortWrites(writeIds, SqlError.fromThrowable(exception));
+            throw exception;
+        }
         return sendRequest(
                 pendingRequests,
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));

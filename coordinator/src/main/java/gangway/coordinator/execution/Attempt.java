@@ -157,7 +157,7 @@ final class Attempt {
         }
         try {
             messages.forEach(message -> sendToWorker(message.grant().workerIndex(), message));
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             fail(FailureCause.fromThrowable(exception));
         }
     }

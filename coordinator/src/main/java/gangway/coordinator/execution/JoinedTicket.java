@@ -51,7 +51,7 @@ final class JoinedTicket {
         try {
             result.copyTo(spool);
             return spool;
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             spool.close();
             throw exception;
         }

@@ -626,15 +626,24 @@ final class QueryExecution implements Attempt.Listener {
         QueryStatistics statistics = new QueryStatistics(ended.getPlan(), ended.getCatalog(), result.reports());
         PlanNode.TableWrite writeNode = ended.getPlan().findWrite();
         Grant grant = ended.getGrant();
-        WriteResult write = result.failure() != null || writeNode == null
-                ? null
-                : WriteResult.fromReports(
+        WriteResult write = null;
+        FailureCause failure = result.failure();
+        if (failure == null && writeNode != null) {
+            try {
+                write = WriteResult.fromReports(
                         specification,
                         writeNode.table(),
                         grant.grantIndex(),
                         handle.getReadSet().catalogVersion(),
                         result.reports());
-        RetryPolicy.Action action = retries.onAttemptEnded(write == null ? result.failure() : findConflict(write));
+                failure = findConflict(write);
+            } catch (RuntimeException | Error exception) {
+                // Until onAttemptEnded, a cancellation would wait for an attempt that has already ended.
+                failure = new FailureCause.StatementError(SqlError.fromThrowable(exception));
+                TicketLog.logInternalError(currentTicketId, exception);
+            }
+        }
+        RetryPolicy.Action action = retries.onAttemptEnded(failure);
         if (!(action instanceof RetryPolicy.Succeed) && !retries.isResultPublished()) {
             ended.getSpool().close();
         }
@@ -729,7 +738,7 @@ final class QueryExecution implements Attempt.Listener {
             QueryProfile profile = requireNonNull(plans).createProfile(controlPlane.getCatalog(), reports);
             services.profiles()
                     .retainProfile(currentTicketId, requireNonNull(profile).addReports(reports));
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             // A plan that can't be formatted must not fail its query.
             TicketLog.logInternalError(currentTicketId, exception);
         }
