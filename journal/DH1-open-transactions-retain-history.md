@@ -16,13 +16,16 @@ share a history only until the managers reduce it.
 
 ## Fix
 
-None yet, and none was tried. A snapshot does not need the histories of its version, but removing them visits every table at each
-`BEGIN`. From the code, an idle `READ COMMITTED` transaction retains its last version too, so both need the histories to be
-kept outside `Table`, which changes the stored format.
+[DA2](DA2-snapshots-fill-the-heap.md) bounds the versions of snapshots, so the case above now ends with 53200 for their team. Idle `READ COMMITTED`
+transactions beside one snapshot still fill the heap. They also retain column statistics, without any snapshot: 1,737 of them, each after
+an insert into a table of 1,600 columns, ended a coordinator of 1 GiB.
+
+One attempt failed: dropping `Transaction.overlay` at the end of each request left the test failing, so the session has a further reference to its
+last version. It was not identified. Keeping the histories outside `Table` would change the stored format.
 
 ## Test
 
-`WriteHistoryHeapTest.mergesIntoManyTablesBesideASnapshotOfEachVersion` is expected to fail.
+`WriteHistoryHeapTest.mergesIntoManyTablesBesideATransactionOfEachVersion` is expected to fail.
 
 ## Cost
 

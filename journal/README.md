@@ -181,6 +181,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CF3: a write waits for a hung disk after another replica was repaired (open)](CF3-write-keeps-its-required-replicas.md)
 - [DA1: the write history ended the managers](DA1-write-history-ends-managers.md)
 - [DH1: open transactions retain write history on a coordinator (open)](DH1-open-transactions-retain-history.md)
+- [DA2: one team's snapshots filled a coordinator's heap](DA2-snapshots-fill-the-heap.md)
 - [DL1: pg_settings showed timeouts with a unit](DL1-timeout-units-in-pg-settings.md)
 - [DB1: the loader swapped day and month after a compact date](DB1-dates-after-a-compact-date.md)
 - [DB2: psycopg could not read the rows of a binary COPY](DB2-binary-copy-header-message.md)
@@ -195,6 +196,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
+- [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)
 - [DP2: ANALYZE accepted a column that does not exist](DP2-analyze-ignores-its-column-list.md)
 - [DP3: a cast to an interval with fields loses the column name (open)](DP3-name-of-an-interval-cast.md)

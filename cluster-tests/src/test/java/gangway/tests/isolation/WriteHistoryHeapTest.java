@@ -25,12 +25,12 @@ final class WriteHistoryHeapTest {
 
     @Test
     @ExpectedToFail("DH1")
-    void mergesIntoManyTablesBesideASnapshotOfEachVersion() throws Exception {
+    void mergesIntoManyTablesBesideATransactionOfEachVersion() throws Exception {
         mergeBesideSnapshots(TABLE_COUNT);
     }
 
-    /** Opens a snapshot before each of the first {@code snapshotCount} statements. */
-    private static void mergeBesideSnapshots(int snapshotCount) throws Exception {
+    /** Opens a transaction before each of the first {@code transactionCount} statements. The first has a snapshot. */
+    private static void mergeBesideSnapshots(int transactionCount) throws Exception {
         List<Connection> readers = new ArrayList<>();
         try (TestCluster cluster = TestCluster.startWithEnvironment(
                 Map.of(
@@ -47,10 +47,11 @@ final class WriteHistoryHeapTest {
                     "CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i",
                     "GRANT SELECT ON staged TO reports");
             for (int index = 0; index < TABLE_COUNT; index++) {
-                if (index < snapshotCount) {
+                if (index < transactionCount) {
                     readers.add(cluster.openConnection(0, "reports"));
                     try (Statement statement = readers.getLast().createStatement()) {
-                        statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM staged");
+                        statement.execute("BEGIN ISOLATION LEVEL %s; SELECT count(*) FROM staged"
+                                .formatted(index == 0 ? "REPEATABLE READ" : "READ COMMITTED"));
                     }
                 }
                 cluster.executeSql(

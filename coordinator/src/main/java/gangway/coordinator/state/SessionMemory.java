@@ -42,7 +42,8 @@ public final class SessionMemory implements AutoCloseable {
             SharedResource messages,
             SharedResource statements,
             TeamPermits localQueries,
-            DefinitionLimits definitions) {
+            DefinitionLimits definitions,
+            SnapshotMemory snapshots) {
         public static Resources create(long heapBytes) {
             String hint = "An administrator can increase the coordinator's heap.";
             long messageBytes = heapBytes / 4 / HEAP_BYTES_PER_MESSAGE_BYTE;
@@ -52,7 +53,8 @@ public final class SessionMemory implements AutoCloseable {
                     new SharedResource(new SharedResource.Limits(
                             "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)),
                     new TeamPermits(1, 8),
-                    new DefinitionLimits());
+                    new DefinitionLimits(),
+                    new SnapshotMemory(heapBytes / 4));
         }
     }
 
@@ -111,6 +113,10 @@ public final class SessionMemory implements AutoCloseable {
 
     public TeamPermits getLocalQueryPermits() {
         return resources.localQueries();
+    }
+
+    SnapshotMemory getSnapshotMemory() {
+        return resources.snapshots();
     }
 
     /** Frees all allocations. */

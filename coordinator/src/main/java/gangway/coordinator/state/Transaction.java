@@ -78,6 +78,7 @@ public final class Transaction {
     private record Write(long writeId, long ticketId, long endNanos) {}
 
     private final ControlPlane controlPlane;
+    private final SnapshotMemory snapshotMemory;
     private final WriteVerifier verifier;
     private final Cancellation cancellation;
     private final SessionMemory.Allocation allocation;
@@ -118,6 +119,7 @@ public final class Transaction {
             Settings settings,
             Function<Catalog, AccessControl> accessFactory) {
         this.accessFactory = accessFactory;
+        snapshotMemory = memory.getSnapshotMemory();
         allocation = memory.openAllocation();
         settingsAllocation = memory.openAllocation();
         this.controlPlane = controlPlane;
@@ -291,6 +293,8 @@ public final class Transaction {
             snapshot = TransactionSnapshot.takeSnapshot(
                     controlPlane,
                     cancellation,
+                    snapshotMemory,
+                    teamName,
                     (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis());
             overlay = null;
         }

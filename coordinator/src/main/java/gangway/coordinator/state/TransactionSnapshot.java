@@ -6,14 +6,19 @@ import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.SnapshotPin;
 
 /** The catalog version of a {@code REPEATABLE READ} transaction. It keeps files on the workers, so it has a time limit. */
-record TransactionSnapshot(SnapshotPin pin) {
+record TransactionSnapshot(SnapshotPin pin, SnapshotMemory.Reservation reservation) {
     /** Waits for a version that includes every commit that preceded the call. */
     static TransactionSnapshot takeSnapshot(
-            ControlPlane controlPlane, Cancellation cancellation, long maxDurationMillis) {
+            ControlPlane controlPlane,
+            Cancellation cancellation,
+            SnapshotMemory memory,
+            String team,
+            long maxDurationMillis) {
         SnapshotPin pin = controlPlane.pinSnapshot();
+        SnapshotMemory.Reservation reservation;
         try {
-            cancellation.awaitFuture(pin.getCatalog());
-        } catch (RuntimeException exception) {
+            reservation = memory.reserveVersion(team, cancellation.awaitFuture(pin.getCatalog()));
+        } catch (RuntimeException | Error exception) {
             pin.close();
             throw exception;
         }
@@ -22,10 +27,11 @@ record TransactionSnapshot(SnapshotPin pin) {
                 "the snapshot of the transaction is older than the team's max_run_time of %s ms"
                         .formatted(maxDurationMillis));
         pin.startTimeout(maxDurationMillis, timeout);
-        return new TransactionSnapshot(pin);
+        return new TransactionSnapshot(pin, reservation);
     }
 
     void close() {
         pin.close();
+        reservation.close();
     }
 }

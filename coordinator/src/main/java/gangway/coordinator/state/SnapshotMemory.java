@@ -1,0 +1,124 @@
+package gangway.coordinator.state;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.VersionSizes;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Bounds the heap of the catalog versions that snapshots retain. A team is charged for the differences between its
+ * consecutive versions. While all teams together exceed the capacity, a team above its equal share gets no further
+ * version. Thread-safe.
+ */
+public final class SnapshotMemory {
+    /** A team may always have this many versions, and they are not measured. */
+    private static final int UNCOUNTED_VERSION_COUNT = 4;
+
+    /** One snapshot's use of a version. It must be closed exactly once. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    private final long capacityBytes;
+    private final Map<String, TeamVersions> versionsByTeam = new ConcurrentHashMap<>();
+
+    SnapshotMemory(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Charges {@code catalog} to {@code team}, or throws SQLSTATE 53200. */
+    Reservation reserveVersion(String team, Catalog catalog) {
+        return versionsByTeam.computeIfAbsent(team, TeamVersions::new).addSnapshot(catalog);
+    }
+
+    private boolean exceedsShare(long teamBytes) {
+        long totalBytes = 0;
+        int teamCount = 0;
+        for (TeamVersions versions : versionsByTeam.values()) {
+            long byteCount = versions.totalBytes;
+            totalBytes += byteCount;
+            teamCount += byteCount > 0 ? 1 : 0;
+        }
+        return totalBytes > capacityBytes && teamBytes > capacityBytes / teamCount;
+    }
+
+    private static final class PinnedVersion {
+        final Catalog catalog;
+        int snapshotCount;
+
+        /** The version against which {@code unsharedBytes} was measured, or -1. */
+        long baseVersion = -1;
+
+        long unsharedBytes;
+
+        PinnedVersion(Catalog catalog) {
+            this.catalog = catalog;
+        }
+    }
+
+    private final class TeamVersions {
+        private final String team;
+        private final NavigableMap<Long, PinnedVersion> versions = new TreeMap<>();
+
+        /** The sum of {@code unsharedBytes}. Other teams read it without the lock. */
+        private volatile long totalBytes;
+
+        TeamVersions(String team) {
+            this.team = team;
+        }
+
+        synchronized Reservation addSnapshot(Catalog catalog) {
+            PinnedVersion pinned = versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog));
+            pinned.snapshotCount++;
+            try {
+                if (pinned.snapshotCount == 1 && versions.size() > UNCOUNTED_VERSION_COUNT) {
+                    measureVersions();
+                    checkShare();
+                }
+                return () -> removeSnapshot(pinned);
+            } catch (RuntimeException | Error exception) {
+                removeSnapshot(pinned);
+                throw exception;
+            }
+        }
+
+        private synchronized void removeSnapshot(PinnedVersion pinned) {
+            if (--pinned.snapshotCount == 0) {
+                versions.remove(pinned.catalog.version());
+                setUnsharedBytes(pinned, 0);
+            }
+        }
+
+        /** Measures the versions whose predecessor has changed. The oldest version costs nothing. */
+        private synchronized void measureVersions() {
+            Catalog previous = versions.firstEntry().getValue().catalog;
+            for (PinnedVersion pinned : versions.values()) {
+                if (pinned.baseVersion != previous.version()) {
+                    setUnsharedBytes(pinned, VersionSizes.estimateUnsharedBytes(previous, pinned.catalog));
+                    pinned.baseVersion = previous.version();
+                }
+                previous = pinned.catalog;
+            }
+        }
+
+        private synchronized void setUnsharedBytes(PinnedVersion pinned, long byteCount) {
+            totalBytes += byteCount - pinned.unsharedBytes;
+            pinned.unsharedBytes = byteCount;
+        }
+
+        private synchronized void checkShare() {
+            if (exceedsShare(totalBytes)) {
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "team \"%s\" has too many snapshots: its %s catalog versions need %s bytes, and the coordinator allows %s bytes for all teams"
+                                .formatted(team, versions.size(), totalBytes, capacityBytes),
+                        "End idle REPEATABLE READ transactions. An administrator can increase the coordinator's heap.");
+            }
+        }
+    }
+}
