@@ -192,6 +192,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DB6: the loader omitted the NULL rows of a one-column file](DB6-null-rows-of-one-column.md)
 - [DB7: percentages and plain numbers were mixed across files](DB7-percentages-across-files.md)
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired (open)](DC1-aborted-commit-is-not-repaired.md)
+- [DC2: a backup of several teams may not fit an identical cluster (open)](DC2-restore-exceeds-one-share.md)
 - [EB1: the loader refused `Infinity` among dates](EB1-capitalized-infinity.md)
 - [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)

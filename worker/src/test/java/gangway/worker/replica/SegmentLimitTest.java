@@ -30,6 +30,20 @@ final class SegmentLimitTest {
         assertThat(countSegmentsOfLastTeam(5)).isGreaterThanOrEqualTo(MAX_SEGMENT_COUNT / 5);
     }
 
+    /** A restore writes all tables as one team. Two teams can store this many segments. */
+    @Test
+    @ExpectedToFail("DC2")
+    void restoreOfSeveralTeamsExceedsTheLimit() throws IOException {
+        try (SegmentStore store = SegmentStore.openWithLog(directory)) {
+            SegmentLimit limit = new SegmentLimit(store, "worker", 2048L * MAX_SEGMENT_COUNT);
+            var origin = new SegmentLimit.WriteOrigin("admin", SegmentLimit.WriteKind.INSERTION);
+            for (int tableId = 1; tableId <= MAX_SEGMENT_COUNT + MAX_SEGMENT_COUNT / 10; tableId++) {
+                limit.checkCapacity(tableId, origin);
+                store.storeSegments(List.of(new SmallSegment(new SegmentId(tableId, 0, 1), new byte[1])));
+            }
+        }
+    }
+
     /** Each team in turn writes to its own table until it is refused. */
     private int countSegmentsOfLastTeam(int teamCount) throws IOException {
         try (SegmentStore store = SegmentStore.openWithLog(directory)) {
