@@ -26,3 +26,4 @@ Six cases of `SourceFileTest`, with `appliesTheDateOrderAfterACompactDate`, fail
 ## Cost
 
 Such a column needs `--date-order` if the first date that decides the order follows the mixed spellings.
+One million timestamps after one `infinity` load in about 10 s instead of 2.7 s.

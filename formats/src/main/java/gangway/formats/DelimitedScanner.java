@@ -211,6 +211,7 @@ final class DelimitedScanner extends RecordScanner {
         allowsBareReturn = isBareReturn;
         addField(recordStart + fieldStart, position);
         isEmptyLine = position == recordStart;
+        startsWithQuote = isCsv && !isEmptyLine && buffer[recordStart] == options.quote;
         isEndMarker = matchesBytes(recordStart, position, END_MARKER);
         position += terminatorLength;
         for (int index = 0; index < getFieldCount(); index++) {

@@ -30,6 +30,7 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
     boolean isEndMarker;
 
     boolean isEmptyLine;
+    boolean startsWithQuote;
     private int[] fieldStarts = new int[16];
     private int[] fieldEnds = new int[16];
     private int fieldCount;
@@ -91,6 +92,11 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
         hasRecord = scanFields();
         checkRecordLength((hasRecord ? position : limit) - recordStart);
         return hasRecord;
+    }
+
+    /** Returns whether the first field of the current CSV record is quoted. */
+    public final boolean startsWithQuote() {
+        return startsWithQuote;
     }
 
     /** Returns the 1-based line on which the current record starts. */

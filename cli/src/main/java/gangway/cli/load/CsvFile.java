@@ -328,14 +328,15 @@ final class CsvFile implements SourceFile {
         return sameColumns;
     }
 
-    /** Returns the conventions that fit all of {@code profiles} other than text. */
+    /** Returns the conventions that fit all of {@code profiles}. Text has no decimal mark. */
     private static <C extends Enum<C> & Convention> Set<C> findSharedConventions(
             Class<C> conventionClass,
             List<ColumnProfile> profiles,
             Function<ColumnProfile, ConventionEvidence<C>> evidence) {
         Set<C> shared = EnumSet.allOf(conventionClass);
         profiles.stream()
-                .filter(ColumnProfile::hasTypedValues)
+                // A column of dates counts as text if it also has infinity or a date such as 20240131.
+                .filter(profile -> profile.hasTypedValues() || conventionClass.equals(DateOrder.class))
                 .map(evidence)
                 .forEach(column -> shared.removeIf(convention -> !column.isPossible(convention)));
         return shared;

@@ -105,14 +105,15 @@ final class CsvRecords implements AutoCloseable {
 
     /**
      * Advances to the next record that has a value, and returns false at the end of the file. With {@code isSingleColumn}, a
-     * quoted empty field is a record too, because writers mark a NULL row so.
+     * quoted blank field is a record too, because writers mark a NULL row so.
      */
     boolean readRecord(boolean isSingleColumn) throws IOException {
         skippedRowCount = 0;
         try {
             while (true) {
                 while (scanner.scanRecord()) {
-                    if (hasValueFrom(0) || (isSingleColumn && isQuotedEmptyField())) {
+                    if (hasValueFrom(0)
+                            || (isSingleColumn && scanner.getFieldCount() == 1 && scanner.startsWithQuote())) {
                         findValueBounds();
                         return true;
                     }
@@ -126,10 +127,6 @@ final class CsvRecords implements AutoCloseable {
         } catch (SqlException | IOException exception) {
             throw new LoadException(getLocation() + ": " + describeError(exception), exception);
         }
-    }
-
-    private boolean isQuotedEmptyField() {
-        return scanner.getFieldCount() == 1 && !scanner.isNull(0) && scanner.getStart(0) == scanner.getEnd(0);
     }
 
     /** Returns the number of empty rows directly above the record. */

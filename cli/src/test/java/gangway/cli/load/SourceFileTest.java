@@ -104,6 +104,8 @@ class SourceFileTest {
             code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
             id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
             amount~""~1.5~""~~2.25~"" => => amount numeric(38,2) / \\N / 1.50 / \\N / 2.25 / \\N
+            name~Elm~" "~ ~Oak => => name text / Elm /   / Oak
+            amount~1~" "~2 => => amount bigint / 1 / \\N / 2
             ""~7~8 => --no-header => column_1 bigint / \\N / 7 / 8
             ""~name~Elm~"" => => name text / Elm / \\N
             id,name~1,a~""~"",""~2,b => => id bigint, name text / 1|a / 2|b
@@ -287,6 +289,18 @@ class SourceFileTest {
 
         assertThatThrownBy(() -> formatRows(files.getLast(), columns))
                 .hasMessageContainingAll("data.parquet", "are mixed");
+    }
+
+    @Test
+    void takesEvidenceOfTheDateOrderFromAFileWithInfinity() throws IOException {
+        Files.writeString(directory.resolve("a.csv"), "id,due\n1,infinity\n2,02/13/2024");
+        Files.writeString(directory.resolve("b.csv"), "id,due\n3,13/02/2024");
+        Files.writeString(directory.resolve("c.csv"), "id,due\n4,03/02/2024");
+        List<CopyColumn> columns =
+                List.of(new CopyColumn("id", DataType.BIGINT, true), new CopyColumn("due", DataType.DATE, true));
+
+        assertThatThrownBy(() -> formatRows(openFiles(directory, null).getLast(), columns))
+                .hasMessageContainingAll("c.csv", "is ambiguous");
     }
 
     @Test
