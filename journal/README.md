@@ -195,7 +195,10 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DC2: a backup of several teams may not fit an identical cluster (open)](DC2-restore-exceeds-one-share.md)
 - [EB1: the loader refused `Infinity` among dates](EB1-capitalized-infinity.md)
 - [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
+- [EB3: the loader omitted a quoted row of spaces in a one-column file](EB3-quoted-blank-row.md)
+- [EB4: a date column with `infinity` gave no evidence to other files](EB4-date-order-of-a-file-with-infinity.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
+- [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)

@@ -84,8 +84,14 @@ final class SubqueryMerger {
                 || !matchTrees(
                         new Aggregate(source.input(), source.keys(), List.of()),
                         new Aggregate(target.input(), target.keys(), List.of()),
-                        renames)
-                || !renamer.apply(later.condition()).equals(earlier.condition())) {
+                        renames)) {
+            return null;
+        }
+        // The trees may contain copies of outer scans with their column ids, so renames can map one outer column to
+        // another.
+        Map<ColumnReference, Expression> keyRenames =
+                QueryNodes.mapColumns(Definition.getColumns(source.keys()), Definition.getColumns(target.keys()));
+        if (!QueryNodes.substituteColumns(later.condition(), keyRenames).equals(earlier.condition())) {
             return null;
         }
         Aggregate merged = new Aggregate(
