@@ -85,20 +85,19 @@ public record WriteHistory(
 
     /** Replaces the insertions by one without hashes, which conflicts with every write that any of them conflicts with. */
     WriteHistory coarsenInsertions() {
-        if (insertions.isEmpty()) {
-            return this;
+        return insertions.isEmpty()
+                ? this
+                : new WriteHistory(
+                        completeAfterVersion, deletions, deletionBytes, List.of(mergeInsertions(insertions)));
+    }
+
+    /** An insertion lacks only the columns that were added after it, and a {@code MERGE} on those has seen its rows. */
+    private static Insertion mergeInsertions(List<Insertion> consecutive) {
+        Map<Integer, KeySummary> keys = new TreeMap<>();
+        for (Insertion insertion : consecutive) {
+            insertion.keysByColumnId().forEach((columnId, summary) -> keys.merge(columnId, summary, KeySummary::merge));
         }
-        Map<Integer, KeySummary> keys = new TreeMap<>(insertions.getLast().keysByColumnId());
-        for (Insertion insertion : insertions) {
-            // A column without a summary may have any value.
-            keys.keySet().retainAll(insertion.keysByColumnId().keySet());
-            insertion
-                    .keysByColumnId()
-                    .forEach((columnId, summary) ->
-                            keys.computeIfPresent(columnId, (_, merged) -> merged.merge(summary)));
-        }
-        Insertion merged = new Insertion(insertions.getLast().commitVersion(), ImmutableMap.copyOf(keys), null);
-        return new WriteHistory(completeAfterVersion, deletions, deletionBytes, List.of(merged));
+        return new Insertion(consecutive.getLast().commitVersion(), keys, null);
     }
 
     /** Returns whether {@link #trimThrough} would remove a commit. */
@@ -145,11 +144,7 @@ public record WriteHistory(
         PVector<Insertion> all = TreePVector.from(insertions).plus(insertion);
         // Other commits are never merged into the current one, whose insertions its own MERGE ignores.
         if (all.size() > MAX_INSERTION_COUNT && all.get(1).commitVersion() < insertion.commitVersion()) {
-            Map<Integer, KeySummary> keys = new TreeMap<>(all.get(1).keysByColumnId());
-            all.getFirst()
-                    .keysByColumnId()
-                    .forEach((columnId, summary) -> keys.merge(columnId, summary, KeySummary::merge));
-            all = all.minus(0).with(0, new Insertion(all.get(1).commitVersion(), keys, null));
+            all = all.minus(0).with(0, mergeInsertions(List.of(all.getFirst(), all.get(1))));
         }
         if (insertion.mergeKeys() != null) {
             all = dropOldestHashes(all);
