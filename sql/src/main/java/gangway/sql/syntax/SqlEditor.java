@@ -52,6 +52,9 @@ public final class SqlEditor {
         if (tokens.get(firstStart).matches("select") || tokens.get(secondStart).matches("select")) {
             return tokens.get(firstStart).matches(tokens.get(secondStart).value());
         }
+        if (firstStart == 0 || secondStart == 0) {
+            return false;
+        }
         Token function = tokens.get(firstStart - 1);
         return firstStart != secondStart
                 && function.isIdentifier()
@@ -62,7 +65,7 @@ public final class SqlEditor {
     private int findListStart(int elementIndex) {
         if (!List.of("(", ",", "select", "distinct")
                         .contains(tokens.get(elementIndex - 1).getSyntax())
-                || tokens.get(elementIndex + 1).matches("::")) {
+                || getSyntax(elementIndex + 1).equals("::")) {
             return -1;
         }
         int depth = 0;
@@ -129,6 +132,11 @@ public final class SqlEditor {
             copiedEnd = entry.getValue().end;
         }
         return text.append(sql, copiedEnd, sql.length()).toString();
+    }
+
+    /** Returns the empty string if {@code index} is outside the text. */
+    private String getSyntax(int index) {
+        return index >= 0 && index < tokens.size() ? tokens.get(index).getSyntax() : "";
     }
 
     private int getTokenIndex(int position) {

@@ -146,6 +146,9 @@ final class AnalyzerTest {
             SELECT count(*) FILTER (WHERE now() > %s), count(*) FILTER (WHERE now() > %s) | false
             SELECT lag(now(), 1, %2$s) OVER () = lag(now(), 1, %1$s) OVER () | true
             SELECT %2$s, %1$s UNION ALL SELECT now(), now() | true
+            SELECT now(), now() UNION ALL SELECT %2$s, %1$s | true
+            SELECT now(), now() UNION ALL SELECT %1$s, %2$s | true
+            (VALUES (1) ORDER BY 1, %1$s < now(), %2$s < now()) | false
             """)
     void bindsAnEqualLocalTimeOnlyInARepeatedExpression(String template, boolean expectsRepair) {
         String bound = "'2024-02-01 00:00:00-08'";
