@@ -198,6 +198,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EB3: the loader omitted a quoted row of spaces in a one-column file](EB3-quoted-blank-row.md)
 - [EB4: a date column with `infinity` gave no evidence to other files](EB4-date-order-of-a-file-with-infinity.md)
 - [EC2: an upgraded view that ended with a time literal gave XX000](EC2-view-ends-with-literal.md)
+- [EC4: a rename corrupted the exported text of a view](EC4-database-qualifier-in-export.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
 - [EE1: a MERGE inserted a key twice after its history was coarsened](EE1-coarsening-drops-an-added-column.md)

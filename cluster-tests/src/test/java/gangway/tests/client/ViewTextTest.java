@@ -79,6 +79,9 @@ class ViewTextTest extends ClientTestBase {
                 ALTER TABLE customers RENAME TO clients""",
                 "AS SELECT count(*) FROM customers, archive.customers; ALTER TABLE customers RENAME TO clients",
                 "AS SELECT region, clients.id FROM customers, orders clients; ALTER TABLE customers RENAME TO clients",
+                "AS SELECT id FROM gangway.sales.customers; ALTER TABLE customers RENAME TO clients",
+                "AS TABLE gangway.sales.customers; ALTER TABLE customers RENAME region TO area",
+                "AS SELECT c::text, c.region FROM gangway.sales.customers AS c; ALTER TABLE customers RENAME region TO area",
                 "AS SELECT gangway.sales.customers.* FROM customers; ALTER TABLE customers RENAME TO clients",
                 "AS SELECT sales.customers.*, to_jsonb(sales.customers.*) -> 'id' j FROM customers; ALTER TABLE customers ADD n int",
                 """

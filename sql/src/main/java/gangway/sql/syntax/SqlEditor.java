@@ -96,7 +96,7 @@ public final class SqlEditor {
     /** Replaces a table's name by a {@code FROM} item, also in the forms that allow only a name. */
     public void replaceTable(ObjectName name, String fromItem) {
         int firstIndex = getTokenIndex(name.position());
-        int lastIndex = firstIndex + 2 * (name.parts().size() - 1);
+        int lastIndex = findLastPartIndex(name);
         if (tokens.get(firstIndex - 1).matches("only")) {
             firstIndex--;
         }
@@ -118,7 +118,7 @@ public final class SqlEditor {
 
     /** Inserts {@code text} after the alias that follows a table's name. */
     public void appendToAlias(ObjectName name, String text) {
-        int index = getTokenIndex(name.position()) + 2 * name.parts().size() - 1;
+        int index = findLastPartIndex(name) + 1;
         int end =
                 tokens.get(tokens.get(index).matches("as") ? index + 1 : index).end();
         replacementsByStart.put(end, new Replacement(end, text));
@@ -132,6 +132,15 @@ public final class SqlEditor {
             copiedEnd = entry.getValue().end;
         }
         return text.append(sql, copiedEnd, sql.length()).toString();
+    }
+
+    /** The text can have one part more than {@code name}, from which the parser drops the database. */
+    private int findLastPartIndex(ObjectName name) {
+        int index = getTokenIndex(name.position());
+        while (getSyntax(index + 1).equals(".")) {
+            index += 2;
+        }
+        return index;
     }
 
     /** Returns the empty string if {@code index} is outside the text. */
