@@ -63,13 +63,26 @@ public final class SqlEditor {
 
     /** Returns the index of the bracket or {@code SELECT} before the list, or -1 if {@code elementIndex} starts no element or has a cast. */
     private int findListStart(int elementIndex) {
-        if (!List.of("(", ",", "select", "distinct")
-                        .contains(tokens.get(elementIndex - 1).getSyntax())
-                || getSyntax(elementIndex + 1).equals("::")) {
+        int firstIndex = elementIndex;
+        int lastIndex = elementIndex;
+        while (getSyntax(firstIndex - 1).equals("(")
+                && getSyntax(lastIndex + 1).equals(")")
+                && startsElement(firstIndex - 1)) {
+            firstIndex--;
+            lastIndex++;
+        }
+        boolean isParenthesized = firstIndex < elementIndex;
+        boolean isOperand =
+                lastIndex + 1 < tokens.size() && tokens.get(lastIndex + 1).kind() == Token.Kind.OPERATOR;
+        if (!startsElement(firstIndex) || getSyntax(lastIndex + 1).equals("::") || (isParenthesized && isOperand)) {
             return -1;
         }
         int depth = 0;
-        for (int index = elementIndex - 1; index >= 0; index--) {
+        for (int index = firstIndex - 1; index >= 0; index--) {
+            if (isParenthesized && depth == 0 && tokens.get(index).matches("values")) {
+                // The parentheses enclose a row.
+                return -1;
+            }
             depth += switch (tokens.get(index).getSyntax()) {
                 case ")", "]" -> 1;
                 case "(", "[" -> -1;
@@ -80,6 +93,10 @@ public final class SqlEditor {
             }
         }
         return -1;
+    }
+
+    private boolean startsElement(int index) {
+        return List.of("(", ",", "select", "distinct").contains(getSyntax(index - 1));
     }
 
     /** Replaces the first {@code partCount} parts of the dotted name at {@code position}. */

@@ -146,6 +146,12 @@ final class AnalyzerTest {
             SELECT count(*) FILTER (WHERE now() > %s), count(*) FILTER (WHERE now() > %s) | false
             SELECT lag(now(), 1, %2$s) OVER () = lag(now(), 1, %1$s) OVER () | true
             SELECT %2$s, %1$s UNION ALL SELECT now(), now() | true
+            SELECT lag(now(), 1, (%2$s)) OVER () = lag(now(), 1, (%1$s)) OVER () | true
+            SELECT now(), now() UNION ALL SELECT ((%2$s)), (%1$s) | true
+            SELECT (%s)::timestamptz, (%s)::timestamptz | false
+            SELECT (%s) < now(), (%s) < now() | false
+            SELECT least(now(), (%s), (%s)) | false
+            SELECT now() UNION ALL VALUES (now()), (%s), (%s) | false
             SELECT now(), now() UNION ALL SELECT %2$s, %1$s | true
             SELECT now(), now() UNION ALL SELECT %1$s, %2$s | true
             (VALUES (1) ORDER BY 1, %1$s < now(), %2$s < now()) | false
@@ -167,6 +173,21 @@ final class AnalyzerTest {
 
         assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation).querySql())
                 .isEqualTo(sql);
+    }
+
+    @Test
+    @ExpectedToFail("DV1")
+    void repairsALiteralWhoseBoundCopyHasAnotherType() {
+        String bound = "'2024-02-01 00:00:00-08'";
+        String template = "SELECT now(), d FROM t UNION ALL SELECT %s, " + bound;
+        ViewDefinition view = createView(
+                new QualifiedName("public", "report"),
+                template.formatted("'2024-02-01'"),
+                DataType.TIMESTAMPTZ,
+                Map.of(2, "d"));
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation).querySql())
+                .isEqualTo(template.formatted(bound));
     }
 
     @Test
