@@ -6,12 +6,15 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Expression;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import gangway.expression.TextStyle;
 import gangway.expression.evaluation.Evaluator;
@@ -20,8 +23,10 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.analysis.ReferenceRecorder.CallPair;
 import gangway.sql.syntax.SqlEditor;
 import gangway.sql.syntax.SqlParser;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +38,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +48,8 @@ final class RepeatedLiterals {
     /** A bound {@code timestamptz} shows the written local time, with the creator's offset. */
     private static final Pattern BOUND_TIME =
             Pattern.compile("\\d-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?[+-]\\d\\d");
+
+    private static final Pattern BOUND_LOCAL_TIME = Pattern.compile("\\d-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d");
 
     /** Differs from {@link SessionValues#DEFAULT} in everything on which a literal can depend. */
     private static final SessionValues OTHER_SESSION = new SessionValues(
@@ -52,6 +61,11 @@ final class RepeatedLiterals {
     static ViewDefinition repairView(ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
         List<Map<Integer, Integer>> keyVariants = SqlParser.findKeyVariants(view.querySql());
         if (keyVariants.isEmpty() && !BOUND_TIME.matcher(view.querySql()).find()) {
+            // A series of timestamps has no offset in its bound copy.
+            if (BOUND_LOCAL_TIME.matcher(view.querySql()).find()
+                    && new SqlEditor(view.querySql()).countTokens("generate_series") > 1) {
+                rejectUnmatchedCalls(view, StoredTexts.findSessionLiterals(view, relations));
+            }
             return view;
         }
         StoredTexts.SessionLiterals analysis = StoredTexts.findSessionLiterals(view, relations);
@@ -96,22 +110,58 @@ final class RepeatedLiterals {
             // The analysis may have ended at the first unmatched key.
             return repairView(view.withQuerySql(sql), relations);
         }
-        if (query != null && QueryNodes.listNodes(query).stream().noneMatch(QueryNode.Expand.class::isInstance)) {
-            // Without grouping sets, the other keys determine an unmatched key whose select list item is valid.
+        rejectUnmatchedCalls(view, analysis);
+        boolean hasCallVariant =
+                analysis.callPairs().stream().anyMatch(pair -> pair.keyCall().equals(pair.resultCall()));
+        if (query != null
+                && !hasCallVariant
+                && QueryNodes.listNodes(query).stream().noneMatch(QueryNode.Expand.class::isInstance)) {
+            // Without grouping sets, the other keys determine an unmatched key whose select list item is valid,
+            // unless the key returns a set.
             return view;
         }
         for (Map<Integer, Integer> variant : keyVariants) {
             if (literals.keySet().containsAll(variant.keySet())
                     && !Collections.disjoint(variant.keySet(), unboundPositions)
                     && Collections.disjoint(variant.values(), unboundPositions)) {
-                throw new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "an earlier release stored view \"%s\" without the value of a time literal in its GROUP BY"
-                                .formatted(view.name()),
-                        "Recreate the view from its original text with CREATE OR REPLACE VIEW.");
+                throw createUnboundKeyError(view);
             }
         }
         return view;
+    }
+
+    /** Throws 55000 if a set-returning key misses its copy because of an unbound argument, which would multiply the rows. */
+    private static void rejectUnmatchedCalls(ViewDefinition view, StoredTexts.SessionLiterals analysis) {
+        Collection<Cast> literals = analysis.byPosition().values();
+        Predicate<Expression> isUnbound = argument -> argument instanceof Cast cast
+                && literals.contains(cast)
+                && findFixedValue(cast).isEmpty();
+        Predicate<Expression> isLiteral = argument -> argument instanceof Cast cast
+                ? literals.contains(cast)
+                : argument instanceof Constant constant && constant.value() != null;
+        UnaryOperator<Expression> maskLiteral =
+                argument -> isLiteral.test(argument) ? new Constant(null, argument.type()) : argument;
+        for (CallPair pair : analysis.callPairs()) {
+            if (!pair.keyCall().equals(pair.resultCall())
+                    && Expressions.mapChildren(pair.keyCall(), maskLiteral)
+                            .equals(Expressions.mapChildren(pair.resultCall(), maskLiteral))
+                    && Streams.zip(
+                                    Expressions.getChildren(pair.keyCall()).stream(),
+                                    Expressions.getChildren(pair.resultCall()).stream(),
+                                    (key, result) ->
+                                            key.equals(result) || isUnbound.test(key) != isUnbound.test(result))
+                            .allMatch(Boolean::booleanValue)) {
+                throw createUnboundKeyError(view);
+            }
+        }
+    }
+
+    private static SqlException createUnboundKeyError(ViewDefinition view) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "an earlier release stored view \"%s\" without the value of a time literal in its GROUP BY"
+                        .formatted(view.name()),
+                "Recreate the view from its original text with CREATE OR REPLACE VIEW.");
     }
 
     private static String getText(Cast literal) {

@@ -99,7 +99,11 @@ final class SelectAnalyzer {
                 || !scope.calls().aggregates.isEmpty()
                 || !scope.calls().groupings.isEmpty()) {
 
-            addSetReturningCalls(findSetReturningCalls(Iterables.concat(sets)));
+            List<Definition<Expression>> keyCalls = findSetReturningCalls(Iterables.concat(sets));
+            addSetReturningCalls(keyCalls);
+            context.references.recordCallPairs(
+                    Lists.transform(keyCalls, Definition::value),
+                    scope.calls().setReturningCalls.keySet());
             new AggregationBuilder(context, scope, builder, sets).addAggregation(inputOrder);
             inputOrder = List.of();
             if (select.having() != null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.CoercionContext;
@@ -19,6 +20,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.analysis.ReferenceRecorder.CallPair;
 import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SqlEditor;
@@ -114,10 +116,15 @@ public final class StoredTexts {
         return texts.context.references.getReferencedColumnIds(view, relation);
     }
 
-    /** The literals of a view by position, and its query, which is null if its analysis failed. */
+    /**
+     * The literals of a view by position, and its query, which is null if its analysis failed.
+     *
+     * @param callPairs the calls have NULL for each subquery
+     */
     record SessionLiterals(
             Map<Integer, Expression.Cast> byPosition,
-            @Nullable QueryNode query) {}
+            @Nullable QueryNode query,
+            List<CallPair> callPairs) {}
 
     /** Returns the literals of the view's own text that a reader's session parses, up to the first error. */
     static SessionLiterals findSessionLiterals(
@@ -139,7 +146,20 @@ public final class StoredTexts {
             // The caller's own analysis reports an error that the literals did not cause.
             texts.recordSubqueryCoercions();
         }
-        return new SessionLiterals(texts.context.references.getSessionLiterals(), query);
+        List<CallPair> callPairs = texts.context.references.getCallPairs().stream()
+                .map(pair ->
+                        new CallPair(texts.maskSubqueries(pair.keyCall()), texts.maskSubqueries(pair.resultCall())))
+                .toList();
+        return new SessionLiterals(texts.context.references.getSessionLiterals(), query, callPairs);
+    }
+
+    private Expression maskSubqueries(Expression call) {
+        return Expressions.rewriteBottomUp(
+                call,
+                node -> node instanceof Expression.ColumnReference column
+                                && context.subqueries.containsKey(column.index())
+                        ? new Expression.Constant(null, column.type())
+                        : node);
     }
 
     /** Returns the result types of the view's query. They differ from its columns' if an earlier release had other type rules. */

@@ -203,6 +203,41 @@ final class AnalyzerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            generate_series('%s', now(), '1 day'::interval) | 2024-02-01 00:00:00+09
+            generate_series('%s', d::timestamp, '1 day'::interval) | 2024-02-01 00:00:00
+            unnest(ARRAY[(SELECT now() > '%s')]) | 2024-02-01 00:00:00+09
+            """)
+    void refusesAStoredSetReturningKeyWhoseValueIsUnknown(String callTemplate, String boundText) {
+        String boundCall = callTemplate.formatted(boundText);
+        String template = "SELECT " + boundCall + " FROM t GROUP BY d, %s";
+        ViewDefinition view = createView(
+                new QualifiedName("public", "report"), template.formatted(boundCall), DataType.TEXT, Map.of(2, "d"));
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation)).isEqualTo(view);
+        for (String keyText : List.of("today", "02/01/2024")) {
+            ViewDefinition unbound = view.withQuerySql(template.formatted(callTemplate.formatted(keyText)));
+            assertThatThrownBy(() -> RepeatedLiterals.repairView(unbound, RELATIONS::findRelation))
+                    .hasMessageContaining("without the value of a time literal in its GROUP BY");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT %1$s GROUP BY %1$s, %2$s
+            SELECT %2$s FROM %1$s series GROUP BY series
+            SELECT %2$s GROUP BY generate_series('today', now(), '1 hour'::interval)
+            SELECT %2$s GROUP BY generate_series('2024-02-02 00:00:00+09', now(), '1 day'::interval)
+            """)
+    void acceptsSetReturningCallsThatAreNoUnmatchedKey(String template) {
+        String call = "generate_series('%s', now(), '1 day'::interval)";
+        String sql = template.formatted(call.formatted("today"), call.formatted("2024-02-01 00:00:00+09"));
+        ViewDefinition view = createView(new QualifiedName("public", "report"), sql, DataType.TIMESTAMPTZ, Map.of());
+
+        assertThat(RepeatedLiterals.repairView(view, RELATIONS::findRelation)).isEqualTo(view);
+    }
+
     @Test
     void qualifiedDependencyDoesNotCaptureAnOldRegclassLiteral() {
         assertOldRegclassLiteralNames(new QualifiedName("sales", "t"));
