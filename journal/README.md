@@ -205,6 +205,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
 - [EE1: a MERGE inserted a key twice after its history was coarsened](EE1-coarsening-drops-an-added-column.md)
+- [EA1: a coordinator let its lease expire after its partition had ended](EA1-lease-expires-after-the-partition.md)
+- [EA2: clients of an isolated coordinator prevented its handover](EA2-busy-coordinator-keeps-its-lease.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)

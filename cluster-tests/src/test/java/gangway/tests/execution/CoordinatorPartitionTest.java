@@ -3,6 +3,7 @@ package gangway.tests.execution;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.control.protocol.Timeouts;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
@@ -64,6 +67,30 @@ class CoordinatorPartitionTest {
     }
 
     @Test
+    void anotherCoordinatorRunsItsHttpTicketDuringCatalogQueries() throws Exception {
+        try (Connection connection = cluster.openConnection(1, "admin");
+                Statement statement = connection.createStatement()) {
+            AtomicBoolean isFinished = new AtomicBoolean();
+            FutureTask<Integer> queries = new FutureTask<>(() -> {
+                int queryCount = 0;
+                for (; !isFinished.get(); queryCount++) {
+                    statement.execute("SELECT count(*) FROM pg_class");
+                }
+                return queryCount;
+            });
+            Thread.startVirtualThread(queries);
+            try {
+                submitHttpTicket();
+                awaitHttpTicket();
+            } finally {
+                isFinished.set(true);
+            }
+
+            assertThat(queries.get()).isPositive();
+        }
+    }
+
+    @Test
     void keepsItsLeaseUntilAnOpenTransactionCommits() throws Exception {
         try (Connection transaction = openTransactionBeforePartition()) {
             submitHttpTicket();
@@ -84,6 +111,24 @@ class CoordinatorPartitionTest {
 
             awaitHttpTicket();
         }
+    }
+
+    @Test
+    void keepsItsLeaseOnceItReachesAWorkerAgain() throws Exception {
+        try (Connection transaction = openTransactionBeforePartition()) {
+            submitHttpTicket();
+            waitUntilAsserted(
+                    () -> assertThat(Path.of(cluster.getNode("coordinator-1").logFile()))
+                            .content()
+                            .contains("letting the lease expire"));
+            proxy.setRejectedNodePort(0);
+            waitUntilAsserted(() -> assertThat(getHealthStatus(1)).isEqualTo(200));
+
+            transaction.commit();
+        }
+        Thread.sleep(2 * Timeouts.LEASE_DURATION_MILLIS);
+
+        assertThat(Path.of(cluster.getNode("manager-0").logFile())).content().doesNotContain("expiring the lease");
     }
 
     @Test

@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -83,6 +84,7 @@ public final class ControlPlane {
     private final Map<Long, SnapshotPin> pinsByRequestId = new HashMap<>();
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
     private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger pendingCommitCount = new AtomicInteger();
     private volatile Catalog catalog = Catalog.INITIAL;
     private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
     private volatile long renewalsSuspendedUntilMillis = Long.MIN_VALUE;
@@ -135,9 +137,12 @@ public final class ControlPlane {
             abortWrites(writeIds, SqlError.fromThrowable(exception));
             throw exception;
         }
-        return sendRequest(
+        pendingCommitCount.incrementAndGet();
+        CompletableFuture<Catalog> commit = sendRequest(
                 pendingRequests,
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
+        var _ = commit.whenComplete((_, _) -> pendingCommitCount.decrementAndGet());
+        return commit;
     }
 
     /** Fails {@code commit}, a result of {@link #commitTransaction}, with {@code error} if it is large and has not been sent. */
@@ -215,6 +220,10 @@ public final class ControlPlane {
         renewalsSuspendedUntilMillis = NodeTimer.readClockMillis() + RENEWAL_SUSPENSION_MILLIS;
     }
 
+    void resumeRenewals() {
+        renewalsSuspendedUntilMillis = Long.MIN_VALUE;
+    }
+
     boolean isSuspensionRequested() {
         return NodeTimer.readClockMillis() < renewalsSuspendedUntilMillis;
     }
@@ -224,7 +233,7 @@ public final class ControlPlane {
         return isSuspensionRequested()
                 && pinsByRequestId.isEmpty()
                 && openWriteTicketIds.isEmpty()
-                && pendingRequests.isEmpty();
+                && pendingCommitCount.get() == 0;
     }
 
     void releaseSnapshot(long requestId) {
@@ -312,7 +321,7 @@ public final class ControlPlane {
             case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) ->
                 pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
             case CoordinatorEffect.SnapshotsLost() -> {
-                renewalsSuspendedUntilMillis = Long.MIN_VALUE;
+                resumeRenewals();
                 pinsByRequestId.values().forEach(SnapshotPin::markEnded);
                 pinsByRequestId.clear();
                 openWriteTicketIds.clear();

@@ -18,6 +18,7 @@ public final class TicketHandover {
     private static final Logger LOG = LoggerFactory.getLogger(TicketHandover.class);
     private static final int REQUIRED_CHECK_COUNT = 3;
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RECOVERY_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
 
     /** Asks a coordinator for its {@link WorkerReachability}. */
@@ -64,6 +65,12 @@ public final class TicketHandover {
         LOG.warn(
                 "No worker is reachable; letting the lease expire unless a transaction needs it, to hand over the HTTP tickets");
         controlPlane.suspendRenewals();
+        while (controlPlane.isSuspensionRequested()) {
+            Blocking.sleep(RECOVERY_CHECK_INTERVAL);
+            if (workers.isAnyWorkerReachable()) {
+                controlPlane.resumeRenewals();
+            }
+        }
     }
 
     /** The managers may choose any adopter, so two isolated coordinators would pass a ticket back and forth. */
