@@ -202,6 +202,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EC3: the repair of a view missed a literal in parentheses](EC3-parenthesized-literal.md)
 - [DV1: some copies of a repeated time literal are not repaired (open)](DV1-unrepaired-copy-of-literal.md)
 - [EC1: an upgraded view with a set-returning key multiplied its rows](EC1-unbound-set-returning-key.md)
+- [EC5: LIKE ANY of an array ignored the padding of a bpchar](EC5-padding-under-like-any.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
 - [EE1: a MERGE inserted a key twice after its history was coarsened](EE1-coarsening-drops-an-added-column.md)

@@ -3,6 +3,7 @@ package gangway.sql.algebra;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.AggregateFunction;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.ArrayComparison;
@@ -51,7 +52,10 @@ public final class SortKeyComparisons {
 
     public static Expression rewriteExpression(Expression expression) {
         return Expressions.rewriteBottomUp(expression, node -> switch (node) {
-            case Comparison _, InList _, ArrayComparison _ ->
+            case Comparison _, InList _ -> Expressions.mapChildren(node, SortKeyComparisons::convertValue);
+            // Any other operator, such as LIKE, needs the value itself, with its padding.
+            case ArrayComparison comparison
+            when ComparisonOperator.findBySymbol(comparison.operator()).isPresent() ->
                 Expressions.mapChildren(node, SortKeyComparisons::convertValue);
             default -> node;
         });

@@ -100,7 +100,11 @@ final class CanonicalForms {
         TypeKind kind = operand.type().kind();
         boolean isComparison = parent instanceof Comparison
                 || parent instanceof InList
-                || parent instanceof Expression.ArrayComparison
+                // A pattern operator takes a character(n) without a cast.
+                || (parent instanceof Expression.ArrayComparison comparison
+                        && (kind != TypeKind.CHAR
+                                || ComparisonOperator.findBySymbol(comparison.operator())
+                                        .isPresent()))
                 || (parent instanceof Call call && call.getName().equals("nullif"));
         if ((kind != TypeKind.VARCHAR && kind != TypeKind.CHAR)
                 || !isComparison
