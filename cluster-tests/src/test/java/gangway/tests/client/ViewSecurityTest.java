@@ -308,6 +308,47 @@ class ViewSecurityTest extends ClientTestBase {
         client.assertRows("TABLE sales.east", "east.rates");
     }
 
+    @Test
+    void literalOfASizeFunctionIsARegclassLiteral() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA filled",
+                "CREATE SCHEMA unfilled",
+                "CREATE TABLE filled.rates (id) AS VALUES (1)",
+                "CREATE TABLE unfilled.rates (id int)",
+                "SET search_path = filled",
+                """
+                CREATE VIEW sizes AS
+                SELECT pg_relation_size('rates') > 0 AS relation_size, pg_catalog.pg_table_size('rates') > 0 AS table_size,
+                    total > 0 AS total_size, pg_relation_size('rates'::text) > 0 AS text_argument
+                FROM pg_total_relation_size('rates') AS total""",
+                "SET search_path = unfilled");
+
+        client.assertRows("TABLE filled.sizes", "t|t|t|f");
+        client.execute("ALTER TABLE filled.rates RENAME TO moved");
+        client.assertRows("TABLE filled.sizes", "t|t|t|f");
+        client.assertRows("""
+                SELECT pg_relation_size('rates'), pg_relation_size(oid) > 0, pg_relation_size('filled.' || relname) > 0
+                FROM pg_class WHERE oid = 'filled.moved'::regclass""", "0|t|t");
+    }
+
+    @Test
+    void plainLiteralOfASizeFunctionFollowsARename() throws SQLException {
+        client.execute(
+                "CREATE VIEW later_size AS SELECT pg_table_size('later') > 0 AS has_data",
+                "CREATE TABLE later (id) AS VALUES (1)",
+                "ALTER TABLE later RENAME TO later_moved");
+
+        client.assertRows("TABLE later_size", "t");
+    }
+
+    /** PostgreSQL refuses this view, but 0.4.0 stored it. */
+    @Test
+    void unusedSizeFunctionAcceptsAMalformedName() throws SQLException {
+        client.execute("CREATE VIEW malformed_size AS SELECT 1 AS id, pg_table_size('a b')");
+
+        client.assertRows("SELECT id FROM malformed_size", "1");
+    }
+
     /** Like a view of an earlier release, one whose table was recreated has no dependency for its literal. */
     private void createViewWithPlainLiteral(String schema) throws SQLException {
         String creation = "CREATE TABLE %s.rates (id int)".formatted(schema);

@@ -17,7 +17,8 @@ import java.util.regex.Pattern;
 
 /** Decides which {@code regclass} literals of a view become dependencies, through which they follow renames. */
 final class RegclassDependencies {
-    private static final Pattern TYPE_NAME = Pattern.compile("regclass", Pattern.CASE_INSENSITIVE);
+    private static final Pattern REGCLASS_USE =
+            Pattern.compile("regclass|pg_(relation|table|total_relation)_size", Pattern.CASE_INSENSITIVE);
 
     private RegclassDependencies() {}
 
@@ -25,7 +26,7 @@ final class RegclassDependencies {
     static void bindLiterals(SessionState session, Set<QualifiedName> names) {
         for (View stored : session.getTransaction().getCatalog().views().values()) {
             ViewDefinition view = stored.definition();
-            if (TYPE_NAME.matcher(view.querySql()).find()
+            if (REGCLASS_USE.matcher(view.querySql()).find()
                     && view.originalColumnNames().size() == view.dependencies().size()
                     && !CatalogView.isTemporarySchema(view.name().schema())) {
                 ViewDefinition bound = addDependencies(view, names, session.getCatalogView());

@@ -16,15 +16,19 @@ import gangway.sql.syntax.SqlExpression.FunctionCall;
 import gangway.sql.syntax.SqlExpression.Literal;
 import gangway.sql.syntax.SqlExpression.NamedArgument;
 import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** Resolves function calls. A call that an operator must compute becomes a column of {@link DeferredCalls}. */
 final class CallAnalyzer {
     private static final List<String> MAKE_INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final Set<String> RELATION_SIZE_FUNCTIONS =
+            Set.of("pg_relation_size", "pg_table_size", "pg_total_relation_size");
     private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
 
     private final AnalysisContext context;
@@ -132,6 +136,12 @@ final class CallAnalyzer {
         if (name.equals("pg_input_is_valid")) {
             return analyzeInputTest(name, call.arguments());
         }
+        if (RELATION_SIZE_FUNCTIONS.contains(name)
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof Literal literal) {
+            return FunctionRegistry.resolveFunction(
+                    name, List.of(expressions.analyzeExpression(qualifyRelationName(literal))));
+        }
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
                 : analyzeScalarArguments(name, call.arguments());
@@ -162,6 +172,19 @@ final class CallAnalyzer {
                         : FunctionRegistry.resolveFunction(name, arguments);
             default -> FunctionRegistry.resolveFunction(name, arguments);
         };
+    }
+
+    /** Binds {@code literal} in a view as if it were cast to {@code regclass}, the parameter's type in PostgreSQL. */
+    private SqlExpression qualifyRelationName(Literal literal) {
+        TypeName type = new TypeName("regclass", List.of(), false, literal.position());
+        try {
+            return new TableAnalyzer(context, scope)
+                    .qualifyRegclassLiteral(new SqlExpression.TypeCast(literal, type, literal.position()))
+                    .operand();
+        } catch (SqlException _) {
+            // A stored view may contain a malformed name, which fails only if the call is evaluated.
+            return literal;
+        }
     }
 
     /** A literal that fixes the scale of a numeric result stays a constant, so that the result is computed on longs. */
