@@ -40,7 +40,17 @@ final class GroupedColumns {
         hasSubqueryKey = keys.keySet().stream().anyMatch(context::containsSubquery);
         strictKeys = new KeyIndex(CanonicalForms::createStrictForm);
         conditionKeys = new KeyIndex(WrittenConditions::mergeNegations);
-        lenientKeys = new KeyIndex(CanonicalForms::createLenientForm);
+        lenientKeys = new KeyIndex(GroupedColumns::createFallbackForm);
+    }
+
+    /** The lenient form equates {@code varchar} with {@code text}, which would change the result of {@code pg_typeof}. */
+    private static Expression createFallbackForm(Expression expression) {
+        return Expressions.containsNode(
+                        expression,
+                        node -> node instanceof Expression.Call call
+                                && call.getName().equals("pg_typeof"))
+                ? CanonicalForms.createStrictForm(WrittenConditions.normalizeConditions(expression))
+                : CanonicalForms.createLenientForm(expression);
     }
 
     /** Returns the key column that equals {@code item}, a result column or sort key, or else {@code item} itself. */
