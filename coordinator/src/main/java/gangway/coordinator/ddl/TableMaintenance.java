@@ -16,7 +16,9 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
@@ -34,6 +36,11 @@ final class TableMaintenance {
 
     /** Returns the command tag. */
     String maintainTables(SchemaStatement.Maintain statement) {
+        if (!statement.options().contains("analyze")
+                && statement.tables().stream()
+                        .anyMatch(target -> !target.columnNames().isEmpty())) {
+            throw SqlException.createUnsupported("a column list without the ANALYZE option");
+        }
         List<TableDefinition> tables = selectTables(statement);
         requireColumns(statement, tables);
         if (statement.options().contains("vacuum")) {
@@ -51,7 +58,14 @@ final class TableMaintenance {
         CatalogView view = session.getCatalogView();
         for (SchemaStatement.Maintain.Target target : statement.tables()) {
             if (view.requireRelation(target.name()) instanceof TableDefinition table && tables.contains(table)) {
-                target.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
+                Set<String> seenNames = new HashSet<>();
+                for (String name : target.columnNames()) {
+                    CatalogView.requireColumnIndex(table, name);
+                    if (!seenNames.add(name)) {
+                        throw new SqlException(
+                                SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+                    }
+                }
             }
         }
     }

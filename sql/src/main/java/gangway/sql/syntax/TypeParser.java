@@ -62,10 +62,11 @@ final class TypeParser {
                 && tokens.peek().kind() != Kind.STRING) {
             modifiers = List.of(1);
         }
-        // pg_type names an array type by its element type with this prefix.
-        return name.startsWith("_")
+        boolean hasArrayBounds = parseArrayBounds();
+        // pg_type names an array type by its element type with this prefix, and has no array of such a type.
+        return name.startsWith("_") && !hasArrayBounds
                 ? new TypeName(name.substring(1), modifiers, /* isArray= */ true, position)
-                : new TypeName(name, modifiers, parseArrayBounds(), position);
+                : new TypeName(name, modifiers, hasArrayBounds, position);
     }
 
     private boolean isAtCatalogSchema() {
