@@ -19,6 +19,7 @@ import gangway.sql.algebra.QueryNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,7 @@ final class SubqueryMerger {
                 || !Streams.zip(
                                 QueryNodes.getInputs(source).stream(),
                                 QueryNodes.getInputs(target).stream(),
-                                (left, right) -> matchTrees(left, right, renames))
+                                (left, right) -> matchInputs(left, right, renames))
                         .allMatch(Boolean::booleanValue)) {
             return false;
         }
@@ -143,5 +144,16 @@ final class SubqueryMerger {
                         QueryNodes.getExpressions(source),
                         expression -> QueryNodes.substituteColumns(expression, renames))
                 .equals(QueryNodes.getExpressions(target));
+    }
+
+    /** Like {@link #matchTrees}, but adds only output columns, because a copy of a scan inside {@code source} reuses column ids. */
+    private static boolean matchInputs(QueryNode source, QueryNode target, Map<ColumnReference, Expression> renames) {
+        Map<ColumnReference, Expression> inputRenames = new HashMap<>();
+        if (!matchTrees(source, target, inputRenames)) {
+            return false;
+        }
+        inputRenames.keySet().retainAll(Set.copyOf(QueryNodes.getOutputColumns(source)));
+        renames.putAll(inputRenames);
+        return true;
     }
 }
