@@ -204,6 +204,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EC1: an upgraded view with a set-returning key multiplied its rows](EC1-unbound-set-returning-key.md)
 - [EC5: LIKE ANY of an array ignored the padding of a bpchar](EC5-padding-under-like-any.md)
 - [EC6: a view's pg_relation_size('t') followed the reader's search path](EC6-size-function-of-a-view.md)
+- [EC7: a rename made a view's regclass literal name another table (partly open)](EC7-rename-redirects-regclass-literal.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
 - [EE1: a MERGE inserted a key twice after its history was coarsened](EE1-coarsening-drops-an-added-column.md)

@@ -233,6 +233,68 @@ class SqlDifferenceTest extends ClientTestBase {
         assertSucceeds("TABLE mention");
     }
 
+    /** Like a view of an earlier release, one that is older than its tables has no dependencies for its literals. */
+    @ParameterizedTest
+    @ValueSource(strings = {"homonyms_table", "homonyms_schema"})
+    void renameKeepsPlainRegclassLiteralsOfTheSameName(String prefix) throws SQLException {
+        client.execute(
+                "CREATE SCHEMA %s_a".formatted(prefix),
+                "CREATE SCHEMA %s_b".formatted(prefix),
+                "SET search_path = %1$s_a, %1$s_b".formatted(prefix),
+                "CREATE VIEW names AS SELECT 'o'::regclass::text AS a, '%s_b.o'::regclass::text AS b".formatted(prefix),
+                "CREATE TABLE %s_a.o (id int)".formatted(prefix),
+                "CREATE TABLE %s_b.o (id int)".formatted(prefix),
+                "RESET search_path");
+        boolean renamesTable = prefix.endsWith("table");
+        client.execute((renamesTable ? "ALTER TABLE %s_b.o RENAME TO p" : "ALTER SCHEMA %1$s_b RENAME TO %1$s_c")
+                .formatted(prefix));
+
+        client.assertRows(
+                "TABLE %s_a.names".formatted(prefix),
+                "%1$s_a.o|%1$s_%2$s".formatted(prefix, renamesTable ? "b.p" : "c.o"));
+    }
+
+    @Test
+    void dependencyDoesNotCaptureARegclassLiteralOfASystemTable() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA shadow",
+                "CREATE TABLE shadow.pg_class (id int)",
+                "SET search_path = shadow",
+                "CREATE VIEW names AS SELECT 'pg_class'::regclass::text AS a, 'shadow.pg_class'::regclass::text AS b",
+                "RESET search_path");
+
+        client.assertRows("TABLE shadow.names", "pg_class|shadow.pg_class");
+        client.execute("ALTER TABLE shadow.pg_class RENAME TO moved");
+        client.assertRows("TABLE shadow.names", "pg_class|shadow.moved");
+    }
+
+    @Test
+    void renameDoesNotRedirectARegclassLiteralThatCannotBeBound() throws SQLException {
+        renameTableWithTheNameOfItsView("redirected");
+
+        client.assertRows("SELECT a FROM redirected_a.o", "redirected_a.o");
+    }
+
+    @Test
+    @ExpectedToFail(value = "EC7: a dependency would capture the other literal", withExceptions = SQLException.class)
+    void plainRegclassLiteralFollowsARenameBesideOneThatCannotBeBound() throws SQLException {
+        renameTableWithTheNameOfItsView("followed");
+
+        client.assertRows("SELECT b FROM followed_a.o", "followed_b.p");
+    }
+
+    /** The first literal names the view itself, so it gets no dependency. */
+    private void renameTableWithTheNameOfItsView(String prefix) throws SQLException {
+        client.execute(
+                "CREATE SCHEMA %s_a".formatted(prefix),
+                "CREATE SCHEMA %s_b".formatted(prefix),
+                "SET search_path = %1$s_a, %1$s_b".formatted(prefix),
+                "CREATE VIEW o AS SELECT 'o'::regclass::text AS a, '%s_b.o'::regclass::text AS b".formatted(prefix),
+                "CREATE TABLE %s_b.o (id int)".formatted(prefix),
+                "RESET search_path",
+                "ALTER TABLE %s_b.o RENAME TO p".formatted(prefix));
+    }
+
     /** PostgreSQL refuses these, but a stored view may contain them. */
     @ParameterizedTest
     @ValueSource(

@@ -1,9 +1,9 @@
 package gangway.coordinator.ddl;
 
+import com.google.common.collect.Lists;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.View;
-import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
@@ -12,6 +12,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.StoredTexts;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -37,20 +38,46 @@ final class RegclassDependencies {
         }
     }
 
-    /** Altering {@code view} can fail the rename, by a conflict or by its size, so its owner needs a privilege. */
+    /** Also binds the literals of the same name in other schemas, which a new dependency could otherwise capture. */
     private static ViewDefinition addDependencies(ViewDefinition view, Set<QualifiedName> names, CatalogView catalog) {
-        AccessControl ownerAccess = catalog.getAccess().createOwnerAccess(view);
+        List<Relation> relations = StoredTexts.listRegclassRelations(view, catalog::findRelation);
+        List<QualifiedName> literalNames = Lists.transform(relations, Relation::name);
+        List<String> unqualifiedNames = relations.stream()
+                .filter(relation -> names.contains(relation.name())
+                        && !view.dependencies().contains(relation.name())
+                        && canBindLiteral(view, relation, catalog))
+                .map(relation -> relation.name().name())
+                .distinct()
+                .toList();
         ViewDefinition bound = view;
-        for (Relation relation : StoredTexts.listRegclassRelations(view, catalog::findRelation)) {
-            if (names.contains(relation.name())
-                    && !bound.dependencies().contains(relation.name())
-                    && !mayCaptureName(view, relation.name())
-                    && canDependOn(view.name(), relation, catalog)
-                    && ownerAccess.hasPrivilege(relation, Privilege.SELECT)) {
-                bound = bound.addWeakDependency(relation.name());
+        for (String unqualifiedName : unqualifiedNames) {
+            ViewDefinition candidate = bound;
+            for (Relation relation : relations) {
+                if (relation.name().name().equals(unqualifiedName)
+                        && !candidate.dependencies().contains(relation.name())
+                        && canBindLiteral(view, relation, catalog)) {
+                    candidate = candidate.addWeakDependency(relation.name());
+                }
+            }
+            // Only a literal of the same name in another schema can be captured, if it could not be bound.
+            if (literalNames.stream()
+                                    .filter(name -> name.name().equals(unqualifiedName))
+                                    .distinct()
+                                    .count()
+                            == 1
+                    || literalNames.equals(Lists.transform(
+                            StoredTexts.listRegclassRelations(candidate, catalog::findRelation), Relation::name))) {
+                bound = candidate;
             }
         }
         return bound;
+    }
+
+    /** Altering {@code view} can fail the rename, by a conflict or by its size, so its owner needs a privilege. */
+    private static boolean canBindLiteral(ViewDefinition view, Relation relation, CatalogView catalog) {
+        return !mayCaptureName(view, relation.name())
+                && canDependOn(view.name(), relation, catalog)
+                && catalog.getAccess().createOwnerAccess(view).hasPrivilege(relation, Privilege.SELECT);
     }
 
     /** Returns whether an unqualified name of {@code view} could resolve to {@code dependency} instead of an existing one. */

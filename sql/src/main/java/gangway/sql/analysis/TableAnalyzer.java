@@ -149,8 +149,12 @@ final class TableAnalyzer {
     }
 
     private @Nullable Relation findRegclassRelation(ViewDefinition view, gangway.sql.syntax.ObjectName name) {
-        Relation dependency = findRelation(name, view::findDependency);
-        if (dependency != null) {
+        // The literal of a system table has no dependency.
+        Relation dependency = findRelation(
+                name,
+                writtenName ->
+                        writtenName.schema().equals(SYSTEM_SCHEMA) ? writtenName : view.findDependency(writtenName));
+        if (dependency != null && view.dependencies().contains(dependency.name())) {
             QualifiedName originalName = view.getOriginalName(dependency.name());
             // A literal from before 0.5.0 has no dependency, and may hide one that the text reads with its schema.
             if (!new SqlEditor(view.querySql()).containsQualifiedName(originalName.schema(), originalName.name())) {
