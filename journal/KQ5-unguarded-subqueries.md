@@ -35,6 +35,7 @@ Still open:
 - A subquery that had no guard gets a gate only if `findSafeSource` accepts the outer query, which excludes a filtering view and a
   condition that can fail. Any other source would bring back VD6 and VI3.
 - A condition on a `LATERAL` reference or a work table has no single value, and the source of a long chain is too large. These keep their guards.
+  A large subquery of a large source loses them ([EF1](EF1-guards-multiply-the-outer-query.md)).
 
 ## Test
 

@@ -207,6 +207,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EC7: a rename made a view's regclass literal name another table (partly open)](EC7-rename-redirects-regclass-literal.md)
 - [ED1: a shared WITH item returned the values of another column](ED1-copies-of-a-shared-item-differ.md)
 - [ED2: subqueries on the two sides of a self join returned one value](ED2-subqueries-of-a-self-join-merged.md)
+- [EF1: guards multiplied the outer query at each WITH item](EF1-guards-multiply-the-outer-query.md)
 - [EE1: a MERGE inserted a key twice after its history was coarsened](EE1-coarsening-drops-an-added-column.md)
 - [EA1: a coordinator let its lease expire after its partition had ended](EA1-lease-expires-after-the-partition.md)
 - [EA2: clients of an isolated coordinator prevented its handover](EA2-busy-coordinator-keeps-its-lease.md)

@@ -211,6 +211,22 @@ class JoinRewriteTest {
                 .contains(List.of(DataType.TEXT));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        SELECT sum(delay) / count(*) AS v FROM events GROUP BY trip_id | 100 * v / (SELECT max(v) FROM s%s)
+        SELECT sum(delay) / count(*) AS v FROM events GROUP BY trip_id | (v IN (SELECT 100 / v FROM s%s))::int
+        SELECT (SELECT sum(delay) / count(*) FROM events WHERE shipment_id = s.shipment_id) AS v FROM shipments s | 100 * v / (SELECT max(v) FROM s%s)
+        """)
+    void plansAChainOfItemsWithConditionalSubqueries(String firstItem, String branchTemplate) {
+        String laterItems = IntStream.range(0, 4)
+                .mapToObj(index -> ", s%s AS (SELECT CASE WHEN v > 0 THEN %s END AS v FROM s%s)"
+                        .formatted(index + 1, branchTemplate.formatted(index), index))
+                .collect(Collectors.joining());
+
+        assertThat(findNodes("WITH s0 AS (" + firstItem + ")" + laterItems + " TABLE s4", TableScan.class))
+                .hasSizeLessThan(32);
+    }
+
     @Test
     void plansAChainOfConditionalSubqueriesInLinearSize() {
         String operands = IntStream.range(0, 16)

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * depends on the outer query, so the decision waits until the subquery is joined.
  *
  * <p>If the subquery divides, parses or recurses, a {@link SubqueryGate} replaces all guards, provided that the outer query has a
- * source for one.
+ * source for one. Without a gate, it loses its guards if they would multiply a large outer query.
  */
 final class DeferredGuards {
     private final ColumnAllocator allocator;
@@ -81,6 +81,13 @@ final class DeferredGuards {
                 hasGuards || needsGate(query.node) ? attachGatedQuery(extended, guard.column(), subquery, query) : null;
         if (gated != null) {
             return gated;
+        }
+        if (hasGuards && DomainSources.exceedsCopyLimit(extended, guardIds, requireNonNull(findQuery(subquery)))) {
+            return joins.attachSubquery(
+                    outer,
+                    subquery instanceof Subquery.AnyRow any
+                            ? new Subquery.AnyRow(query.node, any.test(), any.result())
+                            : new Subquery.SingleRow(query.node));
         }
         Subquery guarded = hasGuards ? subquery : guardSubquery(subquery, guard.column());
         return joins.attachSubquery(guarded.getFreeIds().intersects(guardIds) ? extended : outer, guarded);

@@ -123,13 +123,13 @@ final class Decorrelator {
 
     Result rewriteQuery(QueryNode query) {
         Result result = rewriteNode(decorrelateSharedQueries(query));
-        return result.withNode(replacePlaceholders(result.node()));
+        return finishResult(result);
     }
 
     /** Rewrites an aggregate without keys. The result lacks the row for an empty input. */
     Result rewriteGlobalAggregate(Aggregate aggregate) {
         Result result = rewriteSingleGroup((Aggregate) decorrelateSharedQueries(aggregate));
-        return result.withNode(replacePlaceholders(result.node()));
+        return finishResult(result);
     }
 
     /**
@@ -149,6 +149,13 @@ final class Decorrelator {
                 new WorkTable(-1 - allocator.createSharedId(), QueryNodes.getOutputColumns(bound.node()));
         sharedByPlaceholderId.put(placeholder.recursionId(), new Shared(rewrittenId, bound.node()));
         return QueryNodes.addFilter(placeholder, bound.predicates());
+    }
+
+    private Result finishResult(Result result) {
+        // The domains share one source until replacePlaceholders copies it for each, so the operator limit must apply
+        // first.
+        List<QueryNode> _ = QueryNodes.listNodes(result.node());
+        return result.withNode(replacePlaceholders(result.node()));
     }
 
     private QueryNode replacePlaceholders(QueryNode node) {

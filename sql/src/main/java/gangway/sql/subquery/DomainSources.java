@@ -39,6 +39,11 @@ public final class DomainSources {
 
     private static final int MAX_GATE_NODE_COUNT = 50;
 
+    /** A subquery with at most this many guarded operators always keeps its guards. */
+    private static final int MAX_UNCHECKED_COPY_COUNT = 3;
+
+    private static final int MAX_COPIED_NODE_COUNT = 2_000;
+
     private DomainSources() {}
 
     /**
@@ -72,6 +77,19 @@ public final class DomainSources {
                         && nodes.stream().noneMatch(WorkTable.class::isInstance)
                 ? source
                 : null;
+    }
+
+    /**
+     * Returns whether the domains for {@code guardedQuery}, whose only correlated references are guards, would be too large. Each
+     * operator that uses a guard can need its own copy of the source of {@code guardIds}.
+     */
+    public static boolean exceedsCopyLimit(QueryNode outer, BitSet guardIds, QueryNode guardedQuery) {
+        BitSet freeIds = QueryNodes.getFreeIds(guardedQuery);
+        long copyCount = QueryNodes.listNodes(guardedQuery).stream()
+                .filter(node -> QueryNodes.getUsedIds(node).intersects(freeIds))
+                .count();
+        return copyCount > MAX_UNCHECKED_COPY_COUNT
+                && copyCount * QueryNodes.listNodes(findSource(outer, guardIds)).size() > MAX_COPIED_NODE_COUNT;
     }
 
     /** A source may omit the tables and conditions that connect or restrict the inputs of a join. */
