@@ -212,6 +212,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EA1: a coordinator let its lease expire after its partition had ended](EA1-lease-expires-after-the-partition.md)
 - [EA2: clients of an isolated coordinator prevented its handover](EA2-busy-coordinator-keeps-its-lease.md)
 - [EG1: subqueries that contain a self join were merged](EG1-self-join-inside-merged-subqueries.md)
+- [EG2: an outer join lost matches under a volatile CASE test](EG2-volatile-test-on-both-join-inputs.md)
+- [EF2: an aggregate was assigned to the query that a WITH item reads](EF2-aggregate-of-a-correlated-item.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)

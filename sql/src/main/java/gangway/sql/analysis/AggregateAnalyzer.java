@@ -141,6 +141,12 @@ final class AggregateAnalyzer {
                 Expressions.getColumnIndexes(operand).stream().forEach(id -> usedIds.or(context.findUsedIds(id))));
         Scope found = scope.findScope(candidate -> candidate.namespace().findColumnName(usedIds) != null);
         Scope owner = found == null ? scope : found;
+        // PostgreSQL ignores the columns that such an item reads, but its expansion does not show which those are.
+        if (operands.stream().anyMatch(context::containsSubquery)
+                && context.commonTables.isReadByVisibleItem(usedIds, owner, scope)) {
+            throw SqlException.createUnsupported(
+                    "an aggregate of a subquery, without a column of its own query, beside a correlated WITH item");
+        }
         for (Expression operand : operands) {
             scope.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());
             owner.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());

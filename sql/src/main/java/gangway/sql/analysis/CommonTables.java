@@ -9,6 +9,7 @@ import gangway.sql.algebra.Repeatability;
 import gangway.sql.syntax.Query.CommonTable;
 import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SqlText;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class CommonTables {
     private static final class Usage {
         @Nullable
         Scope clauseScope;
+
+        /** The columns of enclosing queries that the item reads. */
+        BitSet freeIds = new BitSet();
 
         int clauseCaseDepth;
         int clauseKeySubqueryDepth;
@@ -124,13 +128,26 @@ final class CommonTables {
         context.keySubqueryDepth = keySubqueryDepth;
         recursions.remove(body);
         usage.referenceCount++;
+        usage.freeIds = QueryNodes.getFreeIds(result.node());
         usage.isWorthSharing = !Repeatability.isRepeatable(result.node(), usage.sharedId)
-                || (isExpensive(result.node())
-                        && QueryNodes.getFreeIds(result.node()).isEmpty());
+                || (isExpensive(result.node()) && usage.freeIds.isEmpty());
         return new AnalyzedQuery(
                 usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
                 Field.renameFields(result.fields(), table.columnNames(), name),
                 result.ordering());
+    }
+
+    /** Returns whether an item that is visible in {@code scope} reads one of {@code columnIds} from the query of {@code owner}. */
+    boolean isReadByVisibleItem(BitSet columnIds, Scope owner, Scope scope) {
+        return scope.findScope(candidate -> {
+                    CommonTable table = candidate.commonTable();
+                    BitSet readIds = table == null
+                            ? new BitSet()
+                            : (BitSet) getUsage(table).freeIds.clone();
+                    readIds.and(columnIds);
+                    return owner.namespace().findColumnName(readIds) != null;
+                })
+                != null;
     }
 
     /** Returns the shared ids of the items whose clauses enclose the query being analyzed. */

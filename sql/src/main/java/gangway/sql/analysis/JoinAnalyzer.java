@@ -22,6 +22,7 @@ import gangway.sql.algebra.RankFilters;
 import gangway.sql.algebra.Repeatability;
 import gangway.sql.analysis.FromAnalyzer.Source;
 import gangway.sql.subquery.DependentJoins;
+import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.FromItem.JoinKind;
 import gangway.sql.syntax.FromItem.JoinedTable;
 import java.util.ArrayList;
@@ -127,24 +128,48 @@ final class JoinAnalyzer {
     private QueryNode createOuterJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression condition) {
         BitSet preservedSubqueries = new BitSet();
         BitSet paddedSubqueries = new BitSet();
+        BitSet preservedUsedIds = new BitSet();
         for (int id : Expressions.getColumnIndexes(condition).stream()
                 .filter(context.subqueries::containsKey)
                 .toArray()) {
             BitSet usedIds = context.findUsedIds(id);
             boolean usesPreserved = usedIds.intersects(QueryNodes.getOutputIds(preserved));
             if (usesPreserved && usedIds.intersects(QueryNodes.getOutputIds(padded))) {
-                if (kind == Join.Kind.FULL) {
-                    return splitFullJoin(preserved, padded, condition);
-                }
-                return context.joins.createJoin(kind, preserved, addFilter(padded, condition), Constant.TRUE);
+                return createDependentJoin(kind, preserved, padded, condition);
             }
             (usesPreserved ? preservedSubqueries : paddedSubqueries).set(id);
+            if (usesPreserved) {
+                preservedUsedIds.or(usedIds);
+            }
+        }
+        // A value that both inputs compute has one column id, but could differ between them.
+        paddedSubqueries.andNot(preservedUsedIds);
+        if (paddedSubqueries.stream()
+                .flatMap(id -> context.findUsedIds(id).stream())
+                .anyMatch(id -> preservedUsedIds.get(id) && !isRepeatableColumn(id))) {
+            return createDependentJoin(kind, preserved, padded, condition);
         }
         return context.joins.createJoin(
                 kind,
                 attachSubqueries(preserved, preservedSubqueries),
                 attachSubqueries(padded, paddedSubqueries),
                 condition);
+    }
+
+    private QueryNode createDependentJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression condition) {
+        return kind == Join.Kind.FULL
+                ? splitFullJoin(preserved, padded, condition)
+                : context.joins.createJoin(kind, preserved, addFilter(padded, condition), Constant.TRUE);
+    }
+
+    private boolean isRepeatableColumn(int columnId) {
+        return switch (context.subqueries.get(columnId)) {
+            case null -> true;
+            case Subquery.SingleRow row -> Repeatability.isRepeatable(row.query());
+            case Subquery.AnyRow any -> Repeatability.isRepeatable(new QueryNode.Filter(any.query(), any.test()));
+            case Subquery.SharedValue shared ->
+                !FunctionRegistry.isVolatile(shared.definition().value());
+        };
     }
 
     /** Computes a full join as a left join, followed by the right rows without a match. */
