@@ -214,6 +214,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EG1: subqueries that contain a self join were merged](EG1-self-join-inside-merged-subqueries.md)
 - [EG2: an outer join lost matches under a volatile CASE test](EG2-volatile-test-on-both-join-inputs.md)
 - [EF2: an aggregate was assigned to the query that a WITH item reads](EF2-aggregate-of-a-correlated-item.md)
+- [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)

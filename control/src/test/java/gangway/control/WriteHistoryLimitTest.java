@@ -122,6 +122,29 @@ final class WriteHistoryLimitTest {
     }
 
     @Test
+    void firstRemovesTheHistoryThatNoOpenWriteNeeds() {
+        for (int index = 0; index < 5; index++) {
+            long tableId = createTable("a", 1);
+            assertThat(commitWrite(tableId, createDeletionFootprint(0, LARGE_ID_SET), 0, 0))
+                    .isNull();
+        }
+        long readVersion = getCatalog().version();
+        long busyTableCount = lastTableId;
+        for (long tableId = 1; tableId <= busyTableCount; tableId++) {
+            var _ = openWrite(tableId);
+            assertThat(commitWrite(tableId, createDeletionFootprint(readVersion, LARGE_ID_SET), 0, 0))
+                    .isNull();
+        }
+
+        deleteFromNewTables();
+
+        for (long tableId = 1; tableId <= busyTableCount; tableId++) {
+            assertThat(deleteRow(tableId, readVersion, 1)).isNull();
+            assertConflict(deleteRow(tableId, readVersion, 8));
+        }
+    }
+
+    @Test
     void releasesTheHistoryAfterTheLastSnapshotAndOpenWrite() {
         long idleTableId = createTable("a", 1);
         long busyTableId = createTable("a", 1);

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * The sizes of the tables' {@link WriteHistory}s, kept so that no commit has to visit all tables. Its contents are a
@@ -79,11 +80,14 @@ public final class WriteHistoryIndex {
     /**
      * Returns the changes that bring the total to {@link #TARGET_BYTES} if it exceeds {@link #MAX_BYTES}. Each reduces the
      * histories of the owner that then has the most, so an owner within an equal share of the target loses nothing.
+     *
+     * @param getReadVersions returns, for each table that has an open write, the oldest version that one has read
      */
-    public List<CatalogChange> planReductions(Catalog catalog) {
+    public List<CatalogChange> planReductions(Catalog catalog, Supplier<Map<Long, Long>> getReadVersions) {
         if (totalBytes <= MAX_BYTES) {
             return List.of();
         }
+        Map<Long, Long> readVersionsByTableId = getReadVersions.get();
         Map<String, OwnerHistories> historiesByOwner = new TreeMap<>();
         bytesByTableId.forEach((tableId, byteCount) -> {
             Table table = catalog.getTable(tableId);
@@ -100,7 +104,7 @@ public final class WriteHistoryIndex {
         for (long remainingBytes = totalBytes; remainingBytes > TARGET_BYTES; ) {
             OwnerHistories largest = owners.remove();
             if (largest.reductions.isEmpty()) {
-                largest.reductions.addAll(listReductions(largest.tables, catalog.version()));
+                largest.reductions.addAll(listReductions(largest.tables, catalog.version(), readVersionsByTableId));
             }
             Reduction reduction = largest.reductions.remove();
             changes.add(reduction.change());
@@ -113,22 +117,31 @@ public final class WriteHistoryIndex {
 
     /**
      * Returns reductions that together free all history of {@code tables}. Coarsening affects only {@code MERGE}, so it
-     * comes first, from the least recently written table on. Removal follows, from the largest history on.
+     * comes first, from the least recently written table on. Then follow the commits that only snapshots need, and last
+     * those that open writes need, each from the largest on.
      */
-    private static List<Reduction> listReductions(List<Table> tables, long catalogVersion) {
+    private static List<Reduction> listReductions(
+            List<Table> tables, long catalogVersion, Map<Long, Long> readVersionsByTableId) {
         List<Reduction> reductions = new ArrayList<>();
+        List<Reduction> trims = new ArrayList<>();
         List<Reduction> removals = new ArrayList<>();
         tables.sort(Comparator.comparingLong(Table::dataVersion));
         for (Table table : tables) {
-            long coarseBytes = estimateBytes(table.withHistory(table.history().coarsenInsertions()));
-            long freedBytes = estimateBytes(table) - coarseBytes;
-            if (freedBytes > 0) {
-                reductions.add(new Reduction(new CatalogChange.CoarsenHistory(table.getId()), freedBytes));
-            }
-            removals.add(new Reduction(new CatalogChange.TrimHistory(table.getId(), catalogVersion), coarseBytes));
+            WriteHistory coarseHistory = table.history().coarsenInsertions();
+            long coarseBytes = estimateBytes(table.withHistory(coarseHistory));
+            long readVersion = readVersionsByTableId.getOrDefault(table.getId(), catalogVersion);
+            long trimmedBytes = estimateBytes(table.withHistory(coarseHistory.trimThrough(readVersion)));
+            reductions.add(
+                    new Reduction(new CatalogChange.CoarsenHistory(table.getId()), estimateBytes(table) - coarseBytes));
+            trims.add(new Reduction(
+                    new CatalogChange.TrimHistory(table.getId(), readVersion), coarseBytes - trimmedBytes));
+            removals.add(new Reduction(new CatalogChange.TrimHistory(table.getId(), catalogVersion), trimmedBytes));
         }
-        removals.sort(Comparator.comparingLong(removal -> -removal.freedBytes()));
-        reductions.addAll(removals);
+        for (List<Reduction> stage : List.of(trims, removals)) {
+            stage.sort(Comparator.comparingLong(reduction -> -reduction.freedBytes()));
+            reductions.addAll(stage);
+        }
+        reductions.removeIf(reduction -> reduction.freedBytes() <= 0);
         return reductions;
     }
 

@@ -485,7 +485,8 @@ public final class ClusterStateMachine {
     /** From rule version 4, the write histories of all tables have a common limit. */
     private void limitWriteHistories() {
         if (context.ruleVersion > 3) {
-            List<CatalogChange> changes = writeHistories.planReductions(catalog);
+            List<CatalogChange> changes =
+                    writeHistories.planReductions(catalog, tickets::getOldestReadVersionsByTableId);
             publishCatalog(catalog.applyChanges(changes), changes);
         }
     }
