@@ -35,6 +35,11 @@ For 1.9 million files, half of the first leader's 228 samples decoded the commit
 Sharing the files' equal lists of workers, to relieve the collector, was built and left out: 2.6 million files took 6.1 to 7.9 s in three runs
 with it, and 6.7 to 10.1 s in four without, on a busy machine.
 
+In an independent test on a busy machine, three commits of 191 MiB succeeded, and other teams waited for up to 21.6 s.
+[BM1](BM1-large-commit-causes-elections.md)'s longer timeout does not always suffice: `LargeCommitElectionTest` saw an election in one of two runs of
+`bin/test` on two cores. On two cores with a load of about twice the machine's size, it failed three times of three, also with a doubled
+extension, which was therefore left out.
+
 ## Test
 
 `StorageProtocolTest.appliesAHugeCommitInShortSteps`, which is expected to fail. It compares the CPU time of the longest step

@@ -178,7 +178,6 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [CF1: current_setting saw a set_config that PostgreSQL runs later](CF1-setting-read-too-late.md)
 - [CF2: set_config was skipped under EXISTS, and calls run in another order (partly open)](CF2-merged-or-dropped-set-config.md)
-- [CF3: a write waits for a hung disk after another replica was repaired (open)](CF3-write-keeps-its-required-replicas.md)
 - [DA1: the write history ended the managers](DA1-write-history-ends-managers.md)
 - [DH1: open transactions retain write history on a coordinator (open)](DH1-open-transactions-retain-history.md)
 - [DA2: one team's snapshots filled a coordinator's heap](DA2-snapshots-fill-the-heap.md)
