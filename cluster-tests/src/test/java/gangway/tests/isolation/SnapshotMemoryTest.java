@@ -2,6 +2,7 @@ package gangway.tests.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import gangway.tests.fixture.TestCluster;
 import java.sql.Connection;
@@ -10,8 +11,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens a snapshot of each catalog version, on a coordinator with a heap of 256 MiB. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -52,6 +56,79 @@ final class SnapshotMemoryTest {
             assertThat(cluster.queryRows("SELECT count(*) FROM target")).containsExactly("1000000");
         } finally {
             closeReaders();
+        }
+    }
+
+    /** The history takes 24 MB of a capacity of 64 MiB, and lies between the first two snapshots of each team. */
+    @Test
+    void countsASharedWriteHistoryOnce() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            List<String> teams = List.of("team_0", "team_1", "team_2", "team_3");
+            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
+            for (String team : teams) {
+                cluster.executeSql("CREATE TEAM " + team, "GRANT SELECT ON settings TO " + team);
+                openSnapshot(cluster, team);
+            }
+            mergeIntoNewTables(cluster, "target", 3);
+
+            for (String team : teams) {
+                assertThatNoException().isThrownBy(() -> openSnapshotsBesideInserts(cluster, team, 5));
+            }
+        } finally {
+            closeReaders();
+        }
+    }
+
+    /** About 94 versions of these statistics fill the capacity. */
+    @Test
+    @ExpectedToFail("EH3")
+    void countsStatisticsThatAnalyzeReplaced() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.executeSql(IntStream.range(0, 1600)
+                    .mapToObj(index -> "1 AS c" + index)
+                    .collect(Collectors.joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
+
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> {
+                        for (int index = 0; index < 110; index++) {
+                            cluster.executeSql("ANALYZE staged");
+                            openSnapshot(cluster, "reports");
+                        }
+                    })
+                    .withMessageContaining("team \"reports\" has too many snapshots");
+        } finally {
+            closeReaders();
+        }
+    }
+
+    /** Each of the three intervals between the snapshots adds 32 MB of history. */
+    @Test
+    @ExpectedToFail("EH1")
+    void countsTheFirstFourVersionsOfATeam() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
+            openSnapshot(cluster, "reports");
+
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> {
+                        for (int index = 0; index < 3; index++) {
+                            mergeIntoNewTables(cluster, "target_" + index, 4);
+                            openSnapshot(cluster, "reports");
+                        }
+                    })
+                    .withMessageContaining("team \"reports\" has too many snapshots");
+        } finally {
+            closeReaders();
+        }
+    }
+
+    private static void mergeIntoNewTables(TestCluster cluster, String namePrefix, int tableCount) throws Exception {
+        for (int index = 0; index < tableCount; index++) {
+            String name = namePrefix + "_" + index;
+            cluster.executeSql(
+                    "CREATE TABLE %s (k bigint)".formatted(name),
+                    "MERGE INTO %s t USING staged s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k)"
+                            .formatted(name));
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Bounds the heap of the catalog versions that snapshots retain. A team is charged for the differences between its
  * consecutive versions. While all teams together exceed the capacity, a team above its equal share gets no further
- * version. Thread-safe.
+ * version. What several teams retain counts once toward the capacity. Thread-safe.
  */
 public final class SnapshotMemory {
     /** A team may always have this many versions, and they are not measured. */
@@ -27,13 +27,27 @@ public final class SnapshotMemory {
     private final long capacityBytes;
     private final Map<String, TeamVersions> versionsByTeam = new ConcurrentHashMap<>();
 
+    /** The versions of all teams. Its lock may be taken under a team's lock, but not the reverse. */
+    private final TeamVersions allVersions = new TeamVersions("");
+
     SnapshotMemory(long capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
     /** Charges {@code catalog} to {@code team}, or throws SQLSTATE 53200. */
     Reservation reserveVersion(String team, Catalog catalog) {
-        return versionsByTeam.computeIfAbsent(team, TeamVersions::new).addSnapshot(catalog);
+        PinnedVersion shared = allVersions.pinVersion(catalog);
+        try {
+            Reservation reservation =
+                    versionsByTeam.computeIfAbsent(team, TeamVersions::new).addSnapshot(catalog);
+            return () -> {
+                reservation.close();
+                allVersions.removeSnapshot(shared);
+            };
+        } catch (RuntimeException | Error exception) {
+            allVersions.removeSnapshot(shared);
+            throw exception;
+        }
     }
 
     private boolean exceedsShare(long teamBytes) {
@@ -44,7 +58,9 @@ public final class SnapshotMemory {
             totalBytes += byteCount;
             teamCount += byteCount > 0 ? 1 : 0;
         }
-        return totalBytes > capacityBytes && teamBytes > capacityBytes / teamCount;
+        return totalBytes > capacityBytes
+                && teamBytes > capacityBytes / teamCount
+                && allVersions.measureTotalBytes() > capacityBytes;
     }
 
     private static final class PinnedVersion {
@@ -72,9 +88,20 @@ public final class SnapshotMemory {
             this.team = team;
         }
 
-        synchronized Reservation addSnapshot(Catalog catalog) {
+        synchronized PinnedVersion pinVersion(Catalog catalog) {
             PinnedVersion pinned = versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog));
             pinned.snapshotCount++;
+            return pinned;
+        }
+
+        /** Requires at least one version. */
+        synchronized long measureTotalBytes() {
+            measureVersions();
+            return totalBytes;
+        }
+
+        synchronized Reservation addSnapshot(Catalog catalog) {
+            PinnedVersion pinned = pinVersion(catalog);
             try {
                 if (pinned.snapshotCount == 1 && versions.size() > UNCOUNTED_VERSION_COUNT) {
                     measureVersions();
