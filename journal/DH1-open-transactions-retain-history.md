@@ -17,11 +17,13 @@ share a history only until the managers reduce it.
 ## Fix
 
 [DA2](DA2-snapshots-fill-the-heap.md) bounds the versions of snapshots, so the case above now ends with 53200 for their team. Idle `READ COMMITTED`
-transactions beside one snapshot still fill the heap. They also retain column statistics, without any snapshot: 1,737 of them, each after
+transactions beside one snapshot also filled the heap. They retained column statistics too, without any snapshot: 1,737 of them, each after
 an insert into a table of 1,600 columns, ended a coordinator of 1 GiB.
 
-One attempt failed: dropping `Transaction.overlay` at the end of each request left the test failing, so the session has a further reference to its
-last version. It was not identified. Keeping the histories outside `Table` would change the stored format.
+Dropping only `Transaction.overlay` at the end of each request did not help. [EH2](EH2-idle-sessions-retain-a-version.md) also drops `overlayBase`,
+which fixes transactions without changes whose queries came as simple Query messages. The test uses JDBC, which leaves the portal of its last query
+open, and still fails. A cursor `WITH HOLD` has the same effect. The reference from a portal to its version was not traced.
+A transaction with changes also keeps its version. Keeping the histories outside `Table` would change the stored format.
 
 ## Test
 

@@ -20,17 +20,23 @@ final class WriteHistoryHeapTest {
 
     @Test
     void mergesIntoManyTablesBesideOneSnapshot() throws Exception {
-        mergeBesideSnapshots(1);
+        mergeBesideSnapshots(1, "");
     }
 
     @Test
     @ExpectedToFail("DH1")
     void mergesIntoManyTablesBesideATransactionOfEachVersion() throws Exception {
-        mergeBesideSnapshots(TABLE_COUNT);
+        mergeBesideSnapshots(TABLE_COUNT, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM staged");
     }
 
-    /** Opens a transaction before each of the first {@code transactionCount} statements. The first has a snapshot. */
-    private static void mergeBesideSnapshots(int transactionCount) throws Exception {
+    /** The last statement replaces the query's portal. */
+    @Test
+    void mergesIntoManyTablesBesideTransactionsWithoutAnOpenQuery() throws Exception {
+        mergeBesideSnapshots(TABLE_COUNT, "BEGIN; SELECT count(*) FROM staged; SET LOCAL application_name = 'idle'");
+    }
+
+    /** Opens a session before each of the first {@code sessionCount} statements. The first has a snapshot; the others run {@code sql}. */
+    private static void mergeBesideSnapshots(int sessionCount, String sql) throws Exception {
         List<Connection> readers = new ArrayList<>();
         try (TestCluster cluster = TestCluster.startWithEnvironment(
                 Map.of(
@@ -47,11 +53,13 @@ final class WriteHistoryHeapTest {
                     "CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i",
                     "GRANT SELECT ON staged TO reports");
             for (int index = 0; index < TABLE_COUNT; index++) {
-                if (index < transactionCount) {
+                if (index < sessionCount) {
                     readers.add(cluster.openConnection(0, "reports"));
                     try (Statement statement = readers.getLast().createStatement()) {
-                        statement.execute("BEGIN ISOLATION LEVEL %s; SELECT count(*) FROM staged"
-                                .formatted(index == 0 ? "REPEATABLE READ" : "READ COMMITTED"));
+                        statement.execute(
+                                index == 0
+                                        ? "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM staged"
+                                        : sql);
                     }
                 }
                 cluster.executeSql(

@@ -65,6 +65,7 @@ public final class Session implements AutoCloseable {
                 transactionControl,
                 new WriteRecorder(state.getRequestIds(), transactionControl),
                 retry);
+        state.getTransaction().releaseCachedCatalog();
     }
 
     public int getProcessId() {
@@ -210,6 +211,7 @@ public final class Session implements AutoCloseable {
             state.startTimeout();
             newTag = retry.commitTransaction();
         }
+        state.getTransaction().releaseCachedCatalog();
         state.endRequest();
         return newTag;
     }
@@ -223,6 +225,7 @@ public final class Session implements AutoCloseable {
         }
         transactionControl.fail(error);
         preparedStatements.discardUnnamedAnalysis();
+        state.getTransaction().releaseCachedCatalog();
         state.endRequest();
         return requireNonNullElse(state.getCancellation().findTerminationError(), error);
     }

@@ -331,6 +331,14 @@ public final class Transaction {
         return overlay;
     }
 
+    /** Drops the cached result of {@link #getCatalog} unless there are changes, so that an idle session retains no version. */
+    public void releaseCachedCatalog() {
+        if (!hasChanges()) {
+            overlay = null;
+            overlayBase = null;
+        }
+    }
+
     /** Validates {@code change} against the catalog that {@link #getCatalog} returned last, and adds it. */
     public void addChange(CatalogChange change) {
         long addedBytes = DefinitionLimits.estimateAddedBytes(change);
