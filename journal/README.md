@@ -217,6 +217,12 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EG1: subqueries that contain a self join were merged](EG1-self-join-inside-merged-subqueries.md)
 - [EG2: an outer join lost matches under a volatile CASE test](EG2-volatile-test-on-both-join-inputs.md)
 - [EF2: an aggregate was assigned to the query that a WITH item reads](EF2-aggregate-of-a-correlated-item.md)
+- [EI1: a rename redirects the size function of an old view (open)](EI1-rename-redirects-size-function.md)
+- [EI2: a subquery in a large query fails in a branch that no row takes (open)](EI2-large-query-loses-guards.md)
+- [EI3: `^@ ANY` no longer matched a group key](EI3-prefix-operator-misses-its-key.md)
+- [EI4: an expression over a volatile group key evaluated it again](EI4-volatile-key-evaluated-again.md)
+- [EJ1: two volatile WITH items of equal text were taken for one sort key](EJ1-equal-volatile-items-as-one-key.md)
+- [EJ2: a chain of WITH items with conditional subqueries gets 54001 (open)](EJ2-chain-of-guarded-items.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

@@ -13,6 +13,8 @@ The full close ran alternately on 0.4.0 (3e01579a) and on the fixed code, on an 
 | 396cb942, with that seed | 13.08 / 12.87 / 13.47 | 8.53 / 7.93 / 8.66 |
 | 3e01579a, with seed 70914 | 15.22 / 15.30 / 13.87 | 10.19 / 10.26 / 9.06 |
 | f1455e98, with that seed | 19.78 / 14.33 / 14.34 | 12.99 / 9.34 / 9.76 |
+| 3e01579a, with seed 70915 | 15.64 / 14.24 / 16.43 | 10.14 / 9.18 / 10.20 |
+| 2dfd8992, with that seed | 15.62 / 13.37 / 15.00 | 10.43 / 8.44 / 9.63 |
 
 The difference is within the spread of the runs. In the third series, the managers' peak memory rose from 143-167 MiB to 187-246 MiB, and in the fourth from 153-190 MiB to 210-249 MiB. Each bug's file has its costs in availability, formats and protocol.
 
@@ -21,3 +23,24 @@ At 1dc3d031, `bin/test` took 81 minutes on two cores, with processes that saw 24
 
 At 63a6b06f, `bin/test-faults reclaim` found no violation. Threads were free on the workers after at most 0.23 s with kills, and
 6.35 s with pauses. In `peak --pairs 2`, the median ratio of p99 with and without the kill was 1.00. `soak` passed at 73b809fd.
+
+At f1455e98, a run on two cores of a busy machine was stopped after 61 of 94 cluster test classes. `LargeCommitElectionTest` had failed
+([KC10](KC10-huge-commit-stops-admission.md)).
+
+## Fault tests at 1fa27cac
+
+They ran side by side, each on a subset of the cores.
+
+| Test | Result |
+|---|---|
+| `random --faults 50 --seed 80417`, and `bin/simulate sweep` of 20,000 seeds from 960000 | No violation |
+| `reclaim` | No violation. Threads were free after at most 0.19 s with kills, and 6.2 s with pauses. |
+| `soak` | No violation in the history, but **its check of growth failed**, for the managers' logs and one manager's heap. |
+| An independent history of 21,458 operations and 30 faults | It reported one request id with two tickets. |
+| Stopped and killed directories and backups of 0.2.0, 0.3.0, 0.4.0, 396cb942 and this commit | No difference in 15 combinations |
+
+In the soak, each log's samples fell from 11 MiB to 1 MiB, and the last was 14 MiB. The heaps followed: 33 to 39 MiB, and then 46 to 50. A log is
+compacted from 16 MiB, so the last sample probably just preceded a compaction. That is an inference: the run was not repeated, and the check is unchanged.
+
+The two tickets were of a read. The first succeeded as its coordinator was killed, and the repeat ran it again, as the HTTP API documents for a
+lost result. The checker does not model that.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.sql.SQLException;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -339,6 +340,38 @@ class SqlDifferenceTest extends ClientTestBase {
     @Test
     void matchesAnImplicitCastWithAGroupKey() {
         assertSucceeds("SELECT id + 0.5 FROM orders GROUP BY id::numeric");
+    }
+
+    @Test
+    @ExpectedToFail(value = "EI2: a subquery in a large query loses its guards", withExceptions = SQLException.class)
+    void branchThatNoRowTakesDoesNotFailInALargeQuery() throws SQLException {
+        String outerQuery = String.join(
+                " UNION ALL ",
+                Collections.nCopies(
+                        24,
+                        "SELECT o.id, sum(quantity) / count(*) AS n FROM orders o JOIN lines l ON l.id = o.id GROUP BY 1"));
+        String subquery = String.join(" UNION ALL ", Collections.nCopies(12, "SELECT id / quantity FROM lines"));
+
+        client.assertRows(
+                "SELECT count(CASE WHEN n < 0 THEN n IN (%s) END) FROM (%s) q".formatted(subquery, outerQuery), "0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "EJ2: guards multiply the operators of each item", withExceptions = SQLException.class)
+    void answersAChainOfItemsWithConditionalSubqueries() throws SQLException {
+        client.execute(
+                "CREATE TEMP TABLE a (id integer NOT NULL, k integer, n integer, x numeric(12, 2))",
+                "CREATE TEMP TABLE e (LIKE a)",
+                "INSERT INTO a VALUES (1, 1, 1, 10), (2, 1, 2, 20)");
+
+        client.assertRows("""
+                WITH c0 AS (SELECT id, k, n, x FROM a),
+                c1 AS (SELECT p.id, p.k, p.n, coalesce(e.x, p.x) x FROM c0 p LEFT JOIN e
+                  ON e.id = p.k AND CASE WHEN p.n > 1 THEN (SELECT max(id / n) FROM c0) END > e.n),
+                c2 AS (SELECT min(id) id, k, count(*)::int n,
+                  CASE WHEN count(*) > 1 THEN round(sum(x) / (SELECT sum(n) FROM c1), 2) ELSE 1 END x FROM c1 GROUP BY k),
+                c3 AS (SELECT id, k, n, coalesce(x, (SELECT round(avg(x / n), 2) FROM c2)) x FROM c2)
+                SELECT * FROM c3""", "1|1|2|10.00");
     }
 
     private void assertSucceeds(String sql) {

@@ -100,9 +100,10 @@ final class CanonicalForms {
         TypeKind kind = operand.type().kind();
         boolean isComparison = parent instanceof Comparison
                 || parent instanceof InList
-                // A pattern operator takes a character(n) without a cast.
+                // A pattern operator other than ^@ takes a character(n) without a cast.
                 || (parent instanceof Expression.ArrayComparison comparison
                         && (kind != TypeKind.CHAR
+                                || comparison.operator().equals("^@")
                                 || ComparisonOperator.findBySymbol(comparison.operator())
                                         .isPresent()))
                 || (parent instanceof Call call && call.getName().equals("nullif"));

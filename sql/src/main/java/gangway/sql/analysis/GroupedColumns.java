@@ -103,6 +103,7 @@ final class GroupedColumns {
     private Expression replaceKeys(Expression expression, @Nullable Expression parent) {
         // Like a constant, an uncorrelated subquery keeps its value.
         if (!hasInputColumn(expression)
+                && !FunctionRegistry.isVolatile(expression)
                 && !(hasSubqueryKey && !context.findSourceIds(expression).isEmpty())) {
             return expression;
         }

@@ -146,7 +146,10 @@ final class SubqueryAnalyzer {
                             .toList());
             for (int index = 0; index < values.size(); index++) {
                 context.equivalence.addInlinedResult(
-                        results.get(index), query, context.allocator.defineColumn(values.get(index)));
+                        results.get(index),
+                        query,
+                        context.allocator.defineColumn(values.get(index)),
+                        context.commonTables.getVisibleSharedIds());
             }
             return results;
         }
@@ -185,6 +188,6 @@ final class SubqueryAnalyzer {
 
     private void registerSubquery(ColumnReference result, Subquery subquery) {
         context.subqueries.put(result.index(), subquery);
-        context.equivalence.addSubquery(result, subquery);
+        context.equivalence.addSubquery(result, subquery, context.commonTables.getVisibleSharedIds());
     }
 }

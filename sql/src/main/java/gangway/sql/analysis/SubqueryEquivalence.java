@@ -27,9 +27,12 @@ final class SubqueryEquivalence {
     private final Map<Expression, ColumnReference> resultsByInlinedValue = new HashMap<>();
     private final Map<ColumnReference, ColumnReference> canonicalColumns = new HashMap<>();
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
+    private final Map<Integer, Set<Integer>> outerSharedIdsByResult = new HashMap<>();
 
-    void addSubquery(ColumnReference result, Subquery subquery) {
+    /** {@code outerSharedIds} are the shared ids of the {@code WITH} items outside {@code subquery}. */
+    void addSubquery(ColumnReference result, Subquery subquery, Set<Integer> outerSharedIds) {
         subqueriesByResult.put(result.index(), subquery);
+        outerSharedIdsByResult.put(result.index(), outerSharedIds);
     }
 
     /** Returns the subqueries as they were written, without guards, by the id of each result column. */
@@ -48,10 +51,14 @@ final class SubqueryEquivalence {
     }
 
     /** Records that {@code inlinedValue} computes {@code result} of {@code query} in the outer query. */
-    void addInlinedResult(Expression inlinedValue, QueryNode query, Definition<Expression> result) {
+    void addInlinedResult(
+            Expression inlinedValue, QueryNode query, Definition<Expression> result, Set<Integer> outerSharedIds) {
         if (!Expressions.getColumnIndexes(inlinedValue).isEmpty()) {
             resultsByInlinedValue.put(inlinedValue, result.column());
-            addSubquery(result.column(), new Subquery.SingleRow(new QueryNode.Extend(query, List.of(result))));
+            addSubquery(
+                    result.column(),
+                    new Subquery.SingleRow(new QueryNode.Extend(query, List.of(result))),
+                    outerSharedIds);
         }
     }
 
@@ -173,13 +180,13 @@ final class SubqueryEquivalence {
                     QueryNodes.getInputs(node).size(),
                     QueryNodes.getDefinedColumns(node).stream().map(renamer).toList(),
                     QueryNodes.getExpressions(renamed),
-                    getProperties(renamed)));
+                    getProperties(renamed, outerSharedIdsByResult.getOrDefault(result.index(), Set.of()))));
         }
         return signature;
     }
 
     /** Returns what distinguishes operators of one class with equal inputs, columns and expressions. */
-    private static Object getProperties(QueryNode node) {
+    private static Object getProperties(QueryNode node, Set<Integer> outerSharedIds) {
         return switch (node) {
             case QueryNode.Scan scan -> List.of(scan.table(), scan.definitions());
             case QueryNode.Rows rows -> rows.rows().size();
@@ -190,6 +197,8 @@ final class SubqueryEquivalence {
             case QueryNode.Sort sort -> QueryNodes.replaceInput(sort, QueryNodes.createSingleRow());
             case QueryNode.Join join -> join.kind();
             case QueryNode.Recursion recursion -> recursion.isDistinct();
+            // Two volatile items can have the same text. An item inside the subquery gets a new id in each analysis.
+            case QueryNode.Shared shared when outerSharedIds.contains(shared.id()) -> shared.id();
             default -> List.of();
         };
     }
