@@ -21,6 +21,9 @@ The renewals that ask for permission to send a commit above 8 MiB already reach 
 lengthens its heartbeat timeout by 1 s for each 8 MiB, until that time has passed since the last such renewal. Only timing changes, so Raft's
 guarantees are untouched. A closed connection still starts an election at once.
 
+That was too short: `LargeCommitElectionTest` saw an election in one of two full runs on 32 cores, several seconds into its commit. On four cores, the
+commit takes 7 to 12 s. The extension is now 3 s for each 8 MiB, and still at most 24 s. Which step was silent was not traced.
+
 ## Test
 
 `LargeCommitElectionTest` commits two million files on three real managers, and failed without the fix. Three cases of `RaftReplicaTest` cover

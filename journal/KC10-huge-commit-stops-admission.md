@@ -38,7 +38,7 @@ with it, and 6.7 to 10.1 s in four without, on a busy machine.
 In an independent test on a busy machine, three commits of 191 MiB succeeded, and other teams waited for up to 21.6 s.
 [BM1](BM1-large-commit-causes-elections.md)'s longer timeout does not always suffice: `LargeCommitElectionTest` saw an election in its only run within
 `bin/test` on two cores. On two cores with a load of about twice the machine's size, it failed three times of three, also with a doubled
-extension, which was therefore left out.
+extension. These runs preceded the tripled extension, which is unchanged for the largest commits.
 
 ## Test
 

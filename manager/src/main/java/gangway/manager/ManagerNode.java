@@ -33,6 +33,11 @@ import org.slf4j.LoggerFactory;
 /** A running manager. While its disk is full or failing, it answers nothing and periodically reopens its files. */
 public final class ManagerNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ManagerNode.class);
+
+    /** Decoding, logging and applying a commit, with their collections, can take more than twice its transfer estimate. */
+    private static final int HEARTBEAT_EXTENSION_FACTOR = 3;
+
+    private static final long MAX_HEARTBEAT_EXTENSION_MILLIS = 24_000;
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
     /** Long enough for an I/O thread to take the lock between two portions of a replay. */
     private static final Duration REPLAY_TICK_INTERVAL = Duration.ofMillis(1);
@@ -99,7 +104,9 @@ public final class ManagerNode implements AutoCloseable {
         connectivity.onMessage(sender, message, getTimeMillis());
         if (message instanceof ManagerMessage.Renewal renewal && renewal.largeCommitBytes() > 0) {
             // A manager is silent while it decodes, logs or applies that commit, and so would any new leader be.
-            long durationMillis = Timeouts.estimateTransferMillis(renewal.largeCommitBytes());
+            long durationMillis = Math.min(
+                    HEARTBEAT_EXTENSION_FACTOR * Timeouts.estimateTransferMillis(renewal.largeCommitBytes()),
+                    MAX_HEARTBEAT_EXTENSION_MILLIS);
             applyToReplica(replica -> replica.raft().extendHeartbeatTimeout(durationMillis, getTimeMillis()));
         }
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
