@@ -22,7 +22,9 @@ lengthens its heartbeat timeout by 1 s for each 8 MiB, until that time has passe
 guarantees are untouched. A closed connection still starts an election at once.
 
 That was too short: `LargeCommitElectionTest` saw an election in one of two full runs on 32 cores, several seconds into its commit. On four cores, the
-commit takes 7 to 12 s. The extension is now 3 s for each 8 MiB, and still at most 24 s. Which step was silent was not traced.
+commit takes 7 to 12 s. The extension is now 3 s for each 8 MiB, and still at most 24 s. With that alone, 2 of 20 runs on a loaded machine
+still had a new leader. By reading, renewals that wait behind the commit lower the leader's priority, so that it hands over. It therefore starts no
+transfer during an extension, which delays a needed one as long. That cause was not traced in a failing run.
 
 ## Test
 

@@ -49,6 +49,11 @@ final class LeadershipTransfer {
         this.priority = priority;
     }
 
+    /** Starts no transfer before {@code timeMillis}. */
+    void postponeUntil(long timeMillis) {
+        nextTransferMillis = Math.max(nextTransferMillis, timeMillis);
+    }
+
     /** Returns the follower to which this member is handing over, or {@link HardState#NO_MEMBER}. */
     int getSuccessor() {
         return successor;

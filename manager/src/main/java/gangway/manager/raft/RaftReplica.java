@@ -198,6 +198,8 @@ public final class RaftReplica {
 
     /** For the next {@code durationMillis}, tolerates that much more silence of other members, unless a connection is lost. */
     public void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
+        // Renewals and heartbeats can wait behind a large commit, which lowers only the leader's priority.
+        transfer.postponeUntil(nowMillis + durationMillis);
         if (driver != null) {
             driver.extendHeartbeatTimeout(durationMillis, nowMillis);
         }
