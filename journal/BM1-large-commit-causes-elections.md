@@ -25,6 +25,7 @@ That was too short: `LargeCommitElectionTest` saw an election in one of two full
 commit takes 7 to 12 s. The extension is now 3 s for each 8 MiB, and still at most 24 s. With that alone, 2 of 20 runs on a loaded machine
 still had a new leader. By reading, renewals that wait behind the commit lower the leader's priority, so that it hands over. It therefore starts no
 transfer during an extension, which delays a needed one as long. That cause was not traced in a failing run.
+Of 24 later runs beside five builds and a full test run, none had an election, and one lost the coordinator's lease.
 
 ## Test
 
