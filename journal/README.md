@@ -521,4 +521,5 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [ZF5: a backlog of small files filled a worker's heap](ZF5-files-fill-the-heap.md)
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
+- [The test of wiped and corrupt replicas assumed that no shard moves](replica-test-assumed-fixed-placement.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

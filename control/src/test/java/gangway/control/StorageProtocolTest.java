@@ -31,6 +31,7 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.RecoveryPins;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.Timeouts;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.plan.catalog.Distribution;
@@ -425,6 +426,33 @@ final class StorageProtocolTest {
 
         writeTable(1, /* isCompaction= */ false);
         assertThat(getCatalog().getShardRowCount(1, 0)).isEqualTo(2);
+    }
+
+    @Test
+    void movesNoReplicaBeforeTwoWorkersOfAShardHaveTimedOut() {
+        startWorker(3);
+        createTables(1);
+        ShardPlacement initialPlacement = getFirstShardPlacement();
+        for (int workerIndex : initialPlacement.getAssignedWorkers().subList(0, 2)) {
+            Worker worker = getCatalog().getWorker(workerIndex);
+            fixture.storageWorkers.remove(worker.getName());
+            fixture.manager.onConnectionLost(worker.getAddress(), fixture.getNowMillis());
+        }
+
+        fixture.advanceTime(Timeouts.WORKER_TIMEOUT_MILLIS - Timeouts.HEARTBEAT_INTERVAL_MILLIS);
+        assertThat(getCatalog().getLiveWorkers()).hasSize(2);
+        assertThat(getFirstShardPlacement().getAssignedWorkers()).isEqualTo(initialPlacement.getAssignedWorkers());
+        fixture.advanceTime(3 * Timeouts.HEARTBEAT_INTERVAL_MILLIS);
+        assertThat(getFirstShardPlacement().getAssignedWorkers()).isNotEqualTo(initialPlacement.getAssignedWorkers());
+    }
+
+    private ShardPlacement getFirstShardPlacement() {
+        return getCatalog().groups().values().stream()
+                .filter(group -> group.shards().size() == SHARD_COUNT)
+                .findFirst()
+                .orElseThrow()
+                .shards()
+                .getFirst();
     }
 
     @ParameterizedTest(name = "returnsEmpty={0}")

@@ -3,6 +3,8 @@ package gangway.tests.execution;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicaMaintenanceTest {
@@ -38,15 +43,19 @@ class ReplicaMaintenanceTest {
         cluster.close();
     }
 
-    @Test
-    void restoresWipedAndCorruptReplicasWhileAnswering() throws Exception {
+    /** Shards move once both workers have timed out, which a slow restart causes too. */
+    @ParameterizedTest(name = "waitsForMove={0}")
+    @ValueSource(booleans = {false, true})
+    void restoresWipedAndCorruptReplicasWhileAnswering(boolean waitsForMove) throws Exception {
         nodes.executeSql(
                 "CREATE TABLE small WITH (shards = 8) DISTRIBUTED BY (id) AS SELECT generate_series(1, 100) AS id");
         cluster.waitUntilRepaired();
-        Map<String, Map<String, HashCode>> expectedSegments = new HashMap<>();
+        String placementSql = "SELECT DISTINCT shard, worker FROM gangway.shards ORDER BY shard, worker";
+        List<String> initialPlacement = nodes.queryRows(placementSql);
+        Map<String, HashCode> originalSegments = new HashMap<>();
         for (String worker : List.of("worker-1", "worker-2")) {
             nodes.killNode(worker);
-            expectedSegments.put(worker, cluster.readSegments(worker));
+            originalSegments.putAll(cluster.readSegments(worker));
             for (Path file : cluster.listSegmentFiles(worker)) {
                 byte[] bytes = Files.readAllBytes(file);
 
@@ -54,7 +63,11 @@ class ReplicaMaintenanceTest {
                 Files.write(file, bytes);
             }
         }
+        assertThat(originalSegments).as("8 shards of 2 tables").hasSize(16);
         nodes.deleteNodeData("worker-1");
+        if (waitsForMove) {
+            waitUntilAsserted(() -> assertThat(nodes.queryRows(placementSql)).isNotEqualTo(initialPlacement));
+        }
         nodes.startNode("worker-1");
         nodes.startNode("worker-2");
 
@@ -63,11 +76,25 @@ class ReplicaMaintenanceTest {
                     .containsExactly("80000200000|19999800000|shipment 99999");
             assertThat(nodes.queryRows("SELECT sum(id) FROM small")).containsExactly("5050");
         }
-        for (String worker : expectedSegments.keySet()) {
-            waitUntilAsserted(() ->
-                    assertThat(cluster.readSegments(worker)).isNotEmpty().isEqualTo(expectedSegments.get(worker)));
-        }
+        waitUntilAsserted(() -> assertBalancedReplicas(originalSegments));
         cluster.waitUntilRepaired();
+    }
+
+    /** Asserts that each of 8 shards has 3 replicas, and that each worker stores exactly the segments of its 6. */
+    private void assertBalancedReplicas(Map<String, HashCode> originalSegments) throws Exception {
+        assertThat(nodes.queryRows("SELECT count(DISTINCT worker) FROM gangway.shards GROUP BY shard"))
+                .isEqualTo(Collections.nCopies(8, "3"));
+        for (String worker : List.of("worker-0", "worker-1", "worker-2", "worker-3")) {
+            List<String> shards =
+                    nodes.queryRows("SELECT DISTINCT shard FROM gangway.shards WHERE worker = '" + worker + "'");
+            assertThat(shards).as(worker).hasSize(6);
+            assertThat(cluster.readSegments(worker))
+                    .as(worker)
+                    .isEqualTo(Maps.filterKeys(
+                            originalSegments,
+                            fileName -> shards.contains(
+                                    Splitter.on('_').splitToList(fileName).get(1))));
+        }
     }
 
     @Test
