@@ -1,4 +1,4 @@
-# DP3: a cast to an interval with fields loses the column name (open)
+# DP3: a cast to an interval with fields loses the column name
 
 ## Found by
 
@@ -15,12 +15,15 @@ value before the cast, and an outer query gets 42703 for `delay`.
 
 ## Fix
 
-Adding the case was rejected unbuilt: a stored view is analyzed again for each read, and one that uses the name `interval` would become invalid.
+The cast keeps the name of its operand. That alone would change stored views, which are analyzed again for each read, so their texts keep the old rule.
+Where the two rules differ, `CREATE VIEW` adds an alias with the new name to the stored text, and `pg_get_viewdef` one with the old name.
 
 ## Test
 
-`SqlDifferenceTest.castToAQualifiedIntervalKeepsTheColumnName` is expected to fail.
+`SqlDifferenceTest.castToAQualifiedIntervalKeepsTheColumnName` and `interval_cast_names.slt`, which also runs on PostgreSQL, failed without the fix.
+`AnalyzerTest.viewFromAnEarlierReleaseKeepsTheNameOfAnIntervalCast` covers old views. Seven such views of 0.4.0 had the same names and rows
+after an upgrade, after their replacement by the text of `pg_get_viewdef`, and after a backup and restore of those.
 
 ## Cost
 
-None.
+A statement that uses the name `interval` for such a column needs an alias, as does `CREATE OR REPLACE VIEW` with the original text of such an old view.

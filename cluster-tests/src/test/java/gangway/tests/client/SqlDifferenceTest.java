@@ -91,7 +91,6 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "DP3: the column is named interval", withExceptions = SQLException.class)
     void castToAQualifiedIntervalKeepsTheColumnName() throws SQLException {
         client.assertRows(
                 "SELECT delay FROM (SELECT delay::interval(0) FROM (SELECT interval '1.4 s' AS delay) d) s",

@@ -29,28 +29,35 @@ final class ColumnNames {
         subqueryNames.put(subquery, columnName);
     }
 
-    /** Call it after the item is analyzed. */
-    String deriveName(QueryBody.SelectItem item) {
+    /**
+     * Call it after the item is analyzed.
+     *
+     * @param isStoredView whether a qualified interval cast hides its operand's name, as the views from before 0.5.0 expect.
+     *     {@link StoredTexts} adds an alias wherever that changes the name.
+     */
+    String deriveName(QueryBody.SelectItem item, boolean isStoredView) {
         if (item.alias() != null) {
             return item.alias();
         }
-        String name = findName(item.expression());
+        String name = findName(item.expression(), isStoredView);
         return name != null ? name : getFallbackName(item.expression());
     }
 
     /** Returns a name that also survives an enclosing cast or {@code CASE}, or null. */
-    private @Nullable String findName(SqlExpression expression) {
+    private @Nullable String findName(SqlExpression expression, boolean isStoredView) {
         return switch (expression) {
             case ColumnName column -> column.parts().getLast();
             case SqlExpression.Star star -> star.qualifier().getLast();
             case FunctionCall call -> call.name().getName();
             case FieldSelection selection -> selection.fieldName();
-            case Subscript subscript -> findName(subscript.array());
-            case TypeCast cast -> findName(cast.operand());
-            case Collate collate -> findName(collate.operand());
-            case CaseExpression choice -> choice.elseResult() == null ? null : findName(choice.elseResult());
+            case Subscript subscript -> findName(subscript.array(), isStoredView);
+            case TypeCast cast -> findName(cast.operand(), isStoredView);
+            case QualifiedInterval cast -> isStoredView ? null : findName(cast.operand(), isStoredView);
+            case Collate collate -> findName(collate.operand(), isStoredView);
+            case CaseExpression choice ->
+                choice.elseResult() == null ? null : findName(choice.elseResult(), isStoredView);
             case ScalarSubquery subquery -> subqueryNames.get(subquery.query());
-            case Slice slice -> findName(slice.array());
+            case Slice slice -> findName(slice.array(), isStoredView);
             case SqlExpression.RowValue _ -> "row";
             case Exists _ -> "exists";
             case ArraySubquery _, ArrayValue _ -> "array";

@@ -44,6 +44,10 @@ final class ReferenceRecorder {
     /** Two set-returning calls of one {@code SELECT}, of which only {@code keyCall} is evaluated before the grouping. */
     record CallPair(Expression keyCall, Expression resultCall) {}
 
+    /** A select list item whose name differs between a statement and a stored view. {@code view} is as in {@link RegclassLiteral}. */
+    record RequiredAlias(@Nullable ViewDefinition view, int lastPosition, String name) {}
+
+    private final List<RequiredAlias> requiredAliases = new ArrayList<>();
     private final List<CallPair> callPairs = new ArrayList<>();
     private final List<TableUse> tableUses = new ArrayList<>();
     private final List<RegclassLiteral> regclassLiterals = new ArrayList<>();
@@ -180,6 +184,16 @@ final class ReferenceRecorder {
                 .filter(literal -> Objects.equals(literal.view, view))
                 .forEach(literal -> relations.put(literal.position, literal.relation));
         return relations;
+    }
+
+    void recordRequiredAlias(RequiredAlias alias) {
+        requiredAliases.add(alias);
+    }
+
+    List<RequiredAlias> getRequiredAliases(@Nullable ViewDefinition view) {
+        return requiredAliases.stream()
+                .filter(alias -> Objects.equals(alias.view, view))
+                .toList();
     }
 
     List<TableRead> getTableReads(ViewDefinition view) {

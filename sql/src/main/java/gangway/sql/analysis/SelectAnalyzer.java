@@ -161,13 +161,22 @@ final class SelectAnalyzer {
                 boolean isRepeated =
                         fields.stream().anyMatch(field -> field.value().equals(value));
                 itemValues.put(item.expression(), value);
-                fields.add(new Field(
-                        context.columnNames.deriveName(item), isRepeated ? separateItem(value, fields.size()) : value));
+                fields.add(new Field(deriveName(item), isRepeated ? separateItem(value, fields.size()) : value));
             }
             SelectList.checkColumnCount(fields.size());
         }
         context.references.recordColumns(Field.getValues(fields));
         return new SelectList(fields);
+    }
+
+    private String deriveName(QueryBody.SelectItem item) {
+        boolean isStoredView = scope.view() != null;
+        String name = context.columnNames.deriveName(item, isStoredView);
+        if (context.references.isRecording() && !name.equals(context.columnNames.deriveName(item, !isStoredView))) {
+            context.references.recordRequiredAlias(
+                    new ReferenceRecorder.RequiredAlias(scope.view(), item.position(), name));
+        }
+        return name;
     }
 
     /** Returns a form of the repeated {@code value} that is evaluated separately from the earlier items, if it is volatile. */

@@ -52,7 +52,8 @@ public final class StoredTexts {
 
     /**
      * Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}.
-     * A {@code regclass} literal gets its schema if a later relation could capture it.
+     * A {@code regclass} literal gets its schema if a later relation could capture it, and a select list item an alias if a
+     * stored view would name it differently.
      */
     public static String bindQuery(
             String sql, RelationResolver relations, List<String> searchPath, SessionValues session) {
@@ -60,6 +61,10 @@ public final class StoredTexts {
         texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
         SqlEditor editor = new SqlEditor(sql);
         texts.qualifyRegclassLiterals(editor, searchPath);
+        texts.context
+                .references
+                .getRequiredAliases(null)
+                .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
         return texts.replaceSessionLiterals(editor, session);
     }
 

@@ -57,6 +57,9 @@ final class ViewFormatter {
                 editor.replaceString(position, quoter.apply(name.schema()) + "." + quoter.apply(name.name()));
             }
         });
+        references
+                .getRequiredAliases(view)
+                .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
         references.getTableReads(view).forEach(this::replaceTable);
         // An expansion needs all aliases, and overwrites the replacement of its qualifier.
         references.getTableReads(view).stream()

@@ -30,5 +30,6 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Val
         EXCEPT
     }
 
-    record SelectItem(SqlExpression expression, @Nullable String alias) {}
+    /** {@code position} is that of the item's last token. */
+    record SelectItem(SqlExpression expression, @Nullable String alias, int position) {}
 }

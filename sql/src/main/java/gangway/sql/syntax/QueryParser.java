@@ -196,7 +196,8 @@ final class QueryParser {
             return new ValuesList(tokens.parseList(() -> tokens.parseParenthesized(expressions::parseExpressions)));
         }
         if (tokens.accept("table")) {
-            List<SelectItem> items = List.of(new SelectItem(new Star(List.of(), tokens.getPosition()), null));
+            List<SelectItem> items =
+                    List.of(new SelectItem(new Star(List.of(), tokens.getPosition()), null, tokens.getPosition()));
             List<FromItem> from = List.of(new FromItem.TableReference(tokens.parseQualifiedName(), null));
             return new Select(false, List.of(), items, from, null, List.of(), false, null, Map.of());
         }
@@ -241,14 +242,16 @@ final class QueryParser {
 
     private SelectItem parseSelectItem(GroupByParser groupByParser) {
         if (tokens.isAt("*")) {
-            return new SelectItem(new Star(List.of(), tokens.next().position()), null);
+            int position = tokens.next().position();
+            return new SelectItem(new Star(List.of(), position), null, position);
         }
         SqlExpression expression = groupByParser.parseSelectedExpression();
         boolean hasAlias = tokens.accept("as")
                 || (tokens.peek().isLabel()
                         && !tokens.isAtDistribution()
                         && Keywords.isAllowedAsBareLabel(tokens.peek().getSyntax()));
-        return new SelectItem(expression, hasAlias ? tokens.parseLabel() : null);
+        String alias = hasAlias ? tokens.parseLabel() : null;
+        return new SelectItem(expression, alias, tokens.peek(-1).position());
     }
 
     private Map<String, WindowSpecification> parseOptionalWindows() {

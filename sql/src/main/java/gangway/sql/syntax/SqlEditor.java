@@ -141,6 +141,12 @@ public final class SqlEditor {
         replacementsByStart.put(end, new Replacement(end, text));
     }
 
+    /** Inserts {@code alias} after the token at {@code lastPosition}, in quotes, because a keyword may follow without a space. */
+    public void insertColumnAlias(int lastPosition, String alias) {
+        int end = tokens.get(getTokenIndex(lastPosition)).end();
+        replacementsByStart.put(end, new Replacement(end, " AS \"" + alias.replace("\"", "\"\"") + '"'));
+    }
+
     public String buildText() {
         StringBuilder text = new StringBuilder();
         int copiedEnd = 0;

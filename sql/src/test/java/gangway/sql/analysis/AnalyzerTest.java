@@ -65,6 +65,12 @@ final class AnalyzerTest {
                 case "public.unbound_key" -> createView(name, """
                         SELECT (SELECT d > TIMESTAMPTZ '2024-02-01 00:00:00+09') FROM t
                         GROUP BY (SELECT d > TIMESTAMPTZ '2024-02-01')""", DataType.BOOLEAN, Map.of(2, "d"));
+                case "public.old_interval_name" ->
+                    createView(
+                            name,
+                            "SELECT s.interval AS value FROM (SELECT b::interval(0) FROM t ORDER BY b) s",
+                            DataType.INTERVAL,
+                            Map.of(1, "b"));
                 case "public.lost_column" ->
                     createView(
                             name,
@@ -102,6 +108,16 @@ final class AnalyzerTest {
         SessionValues tokyo = new SessionValues("Asia/Tokyo", 0, 0, "admin", "admin", List.of("public"), 0);
 
         assertThat(statement.bindLiterals(() -> tokyo)).isEqualTo(statement.bindLiterals(() -> SessionValues.DEFAULT));
+    }
+
+    @Test
+    void viewFromAnEarlierReleaseKeepsTheNameOfAnIntervalCast() {
+        ViewDefinition view = (ViewDefinition) RELATIONS.findRelation(new QualifiedName("public", "old_interval_name"));
+
+        assertThatCode(() -> analyzeSql("TABLE old_interval_name")).doesNotThrowAnyException();
+        assertThat(StoredTexts.formatCurrentQuery(view, RELATIONS::findRelation, name -> name, _ -> true))
+                .isEqualTo(
+                        "SELECT s.interval AS value FROM (SELECT b::interval(0) AS \"interval\" FROM t ORDER BY b) s");
     }
 
     @Test
