@@ -14,12 +14,16 @@ The signature of a subquery omitted the ids of its shared items.
 
 ## Fix
 
-It has the ids of the shared items outside the subquery. Volatile items with one reference each are not shared, and were not tested.
+It has the ids of the shared items outside the subquery.
+
+An item with one reference is not shared, and neither is a view, so two of those with equal volatile texts were still one key.
+The signature therefore also has the volatile views and unshared outer items that the subquery expands.
 
 ## Test
 
-The last query of `volatile_keys.slt` failed without the fix.
+In `volatile_keys.slt`, which also runs on PostgreSQL, the query of `first_sample` failed without the first fix, and the two
+that sort by `second_half` without the second.
 
 ## Cost
 
-None.
+One more pass over each expanded view and item during analysis, not measured.

@@ -13,6 +13,7 @@ import gangway.sql.algebra.Definition;
 import gangway.sql.subquery.DependentJoins;
 import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.QueryBody;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -55,6 +56,9 @@ final class AnalysisContext {
     final ReferenceRecorder references = new ReferenceRecorder();
     final ColumnNames columnNames = new ColumnNames();
     final CommonTables commonTables = new CommonTables(this);
+
+    /** Each expansion of a volatile view or unshared {@code WITH} item so far. */
+    final List<VolatileSource> volatileSources = new ArrayList<>();
 
     /** The number of {@code CASE} expressions that enclose the expression being analyzed. */
     int caseDepth;

@@ -128,6 +128,9 @@ final class CommonTables {
         context.keySubqueryDepth = keySubqueryDepth;
         recursions.remove(body);
         usage.referenceCount++;
+        if (!usage.isShared && QueryNodes.isVolatile(result.node())) {
+            context.volatileSources.add(new VolatileSource.Item(usage.sharedId));
+        }
         usage.freeIds = QueryNodes.getFreeIds(result.node());
         usage.isWorthSharing = !Repeatability.isRepeatable(result.node(), usage.sharedId)
                 || (isExpensive(result.node()) && usage.freeIds.isEmpty());

@@ -29,12 +29,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Analyzes the subqueries of expressions, and registers each for {@link NodeBuilder} to join. */
 final class SubqueryAnalyzer {
     private final AnalysisContext context;
     private final Scope scope;
+
+    /** The volatile views and outer {@code WITH} items that the last analyzed subquery reads. */
+    private Set<VolatileSource> volatileSources = Set.of();
 
     SubqueryAnalyzer(AnalysisContext context, Scope scope) {
         this.context = context;
@@ -110,8 +114,15 @@ final class SubqueryAnalyzer {
         if (scope.calls().hasSubqueryKey && scope.clause() != Clause.WHERE) {
             context.keySubqueryDepth++;
         }
+        int firstSourceIndex = context.volatileSources.size();
         AnalyzedQuery result = new QueryAnalyzer(context).analyzeTypedQuery(query, scope);
         context.keySubqueryDepth = outerDepth;
+        // An item inside the subquery gets a new id in each analysis.
+        Set<Integer> outerSharedIds = context.commonTables.getVisibleSharedIds();
+        volatileSources = context.volatileSources.subList(firstSourceIndex, context.volatileSources.size()).stream()
+                .filter(source ->
+                        !(source instanceof VolatileSource.Item item) || outerSharedIds.contains(item.sharedId()))
+                .collect(Collectors.toSet());
         return result;
     }
 
@@ -149,7 +160,8 @@ final class SubqueryAnalyzer {
                         results.get(index),
                         query,
                         context.allocator.defineColumn(values.get(index)),
-                        context.commonTables.getVisibleSharedIds());
+                        context.commonTables.getVisibleSharedIds(),
+                        volatileSources);
             }
             return results;
         }
@@ -188,6 +200,6 @@ final class SubqueryAnalyzer {
 
     private void registerSubquery(ColumnReference result, Subquery subquery) {
         context.subqueries.put(result.index(), subquery);
-        context.equivalence.addSubquery(result, subquery, context.commonTables.getVisibleSharedIds());
+        context.equivalence.addSubquery(result, subquery, context.commonTables.getVisibleSharedIds(), volatileSources);
     }
 }

@@ -28,11 +28,17 @@ final class SubqueryEquivalence {
     private final Map<ColumnReference, ColumnReference> canonicalColumns = new HashMap<>();
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
     private final Map<Integer, Set<Integer>> outerSharedIdsByResult = new HashMap<>();
+    private final Map<Integer, Set<VolatileSource>> volatileSourcesByResult = new HashMap<>();
 
     /** {@code outerSharedIds} are the shared ids of the {@code WITH} items outside {@code subquery}. */
-    void addSubquery(ColumnReference result, Subquery subquery, Set<Integer> outerSharedIds) {
+    void addSubquery(
+            ColumnReference result,
+            Subquery subquery,
+            Set<Integer> outerSharedIds,
+            Set<VolatileSource> volatileSources) {
         subqueriesByResult.put(result.index(), subquery);
         outerSharedIdsByResult.put(result.index(), outerSharedIds);
+        volatileSourcesByResult.put(result.index(), volatileSources);
     }
 
     /** Returns the subqueries as they were written, without guards, by the id of each result column. */
@@ -52,13 +58,18 @@ final class SubqueryEquivalence {
 
     /** Records that {@code inlinedValue} computes {@code result} of {@code query} in the outer query. */
     void addInlinedResult(
-            Expression inlinedValue, QueryNode query, Definition<Expression> result, Set<Integer> outerSharedIds) {
+            Expression inlinedValue,
+            QueryNode query,
+            Definition<Expression> result,
+            Set<Integer> outerSharedIds,
+            Set<VolatileSource> volatileSources) {
         if (!Expressions.getColumnIndexes(inlinedValue).isEmpty()) {
             resultsByInlinedValue.put(inlinedValue, result.column());
             addSubquery(
                     result.column(),
                     new Subquery.SingleRow(new QueryNode.Extend(query, List.of(result))),
-                    outerSharedIds);
+                    outerSharedIds,
+                    volatileSources);
         }
     }
 
@@ -173,6 +184,7 @@ final class SubqueryEquivalence {
         UnaryOperator<Expression> renamer =
                 value -> CanonicalForms.createStrictForm(renameColumns(value, localColumns));
         List<Object> signature = new ArrayList<>(List.of(subquery.getClass(), renamer.apply(result)));
+        signature.add(volatileSourcesByResult.getOrDefault(result.index(), Set.of()));
         for (QueryNode node : nodes) {
             QueryNode renamed = QueryNodes.mapNode(node, UnaryOperator.identity(), renamer);
             signature.add(List.of(

@@ -215,6 +215,9 @@ final class TableAnalyzer {
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);
         }
+        if (QueryNodes.isVolatile(result.node())) {
+            context.volatileSources.add(new VolatileSource.View(view.id()));
+        }
         List<Field> fields = Streams.zip(
                         view.columns().stream(),
                         result.fields().stream(),
