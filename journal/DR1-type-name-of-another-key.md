@@ -16,11 +16,13 @@ Before it gives 42803, the analysis looks for a key in a lenient form, which equ
 
 An expression that calls `pg_typeof` keeps such casts.
 
-`SELECT v … GROUP BY v::text`, which PostgreSQL refuses, is still accepted, because a stored view may contain it. `v` keeps its value and its type.
+`SELECT v … GROUP BY v::text` is 42803 too, as in PostgreSQL and 0.4.0, and so is `v` as a sort or window key. A stored view may still contain it.
+Some expressions over `v` that PostgreSQL refuses, such as `v::varchar` or `coalesce(v, 'a'::text)`, still read that key, which has the same value.
+Refusing them all would need PostgreSQL's implicit casts for every operand.
 
 ## Test
 
-Two statements of `cast_grouping_keys.slt`, which returned rows without the fix.
+Five statements of `cast_grouping_keys.slt`, which returned rows without the fix. `AnalyzerTest.storedViewReadsAVarcharColumnFromItsTextKey` covers views.
 
 ## Cost
 

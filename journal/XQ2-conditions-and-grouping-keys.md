@@ -39,4 +39,4 @@ failed without the fix of casts.
 ## Cost
 
 One more pass over a grouped query's expressions during analysis, not measured. A few queries that PostgreSQL refuses are accepted,
-such as `SELECT v ... GROUP BY v::text` for a `varchar`. The first fix caused [BQ4](BQ4-spellings-in-stored-views.md).
+such as `SELECT v::varchar ... GROUP BY v::text` for a `varchar(10)`. The first fix caused [BQ4](BQ4-spellings-in-stored-views.md).

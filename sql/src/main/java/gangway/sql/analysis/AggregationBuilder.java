@@ -82,7 +82,7 @@ final class AggregationBuilder {
     }
 
     private GroupedColumns createGroupedColumns() {
-        return new GroupedColumns(context, keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
+        return new GroupedColumns(context, keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope);
     }
 
     /** A sort key that repeats an argument gets that argument's value. */
@@ -210,7 +210,7 @@ final class AggregationBuilder {
         Map<Expression, ColumnReference> expandedKeys = new LinkedHashMap<>();
         keyColumns.keySet().forEach(key -> expandedKeys.put(key, expandedColumns.get(expandedKeys.size())));
         GroupedColumns groupedColumns = new GroupedColumns(
-                context, expandedKeys, QueryNodes.getColumnIds(List.copyOf(expandedKeys.keySet())), scope.namespace());
+                context, expandedKeys, QueryNodes.getColumnIds(List.copyOf(expandedKeys.keySet())), scope);
         List<Expression> arguments = new ArrayList<>(call.arguments());
         arguments.subList(1, arguments.size()).replaceAll(groupedColumns::rewriteOuterReferences);
         return new AggregateComputation(

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableBiMap;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
@@ -25,18 +26,17 @@ final class GroupedColumns {
     /** The columns that the aggregation hides. */
     private final BitSet inputIds;
 
-    private final Namespace namespace;
+    private final Scope scope;
     private final boolean hasSubqueryKey;
     private final KeyIndex strictKeys;
     private final KeyIndex conditionKeys;
     private final KeyIndex lenientKeys;
 
-    GroupedColumns(
-            AnalysisContext context, Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+    GroupedColumns(AnalysisContext context, Map<Expression, ColumnReference> keys, BitSet inputIds, Scope scope) {
         this.context = context;
         this.keys = keys;
         this.inputIds = inputIds;
-        this.namespace = namespace;
+        this.scope = scope;
         hasSubqueryKey = keys.keySet().stream().anyMatch(context::containsSubquery);
         strictKeys = new KeyIndex(CanonicalForms::createStrictForm);
         conditionKeys = new KeyIndex(WrittenConditions::mergeNegations);
@@ -56,6 +56,16 @@ final class GroupedColumns {
     /** Returns the key column that equals {@code item}, a result column or sort key, or else {@code item} itself. */
     Expression resolveItem(Expression item) {
         ColumnReference key = keys.get(Literals.resolveUnknown(item));
+        // The lenient form would read the key v::text for the varchar item v. Only a stored view may rely on that.
+        if (key == null
+                && scope.view() == null
+                && item instanceof ColumnReference column
+                && column.type().kind() == TypeKind.VARCHAR
+                && inputIds.get(column.index())
+                && strictKeys.findKey(column) == null
+                && lenientKeys.findKey(column) != null) {
+            throw createUngroupedError(column);
+        }
         return key != null ? key : item;
     }
 
@@ -91,13 +101,17 @@ final class GroupedColumns {
         Expression rewritten = replaceKeys(expression, null);
         Expressions.visitNodes(rewritten, node -> {
             if (node instanceof ColumnReference column && inputIds.get(column.index())) {
-                throw new SqlException(
-                        SqlState.GROUPING_ERROR,
-                        "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
-                                .formatted(namespace.findColumnName(Expressions.getColumnIndexes(column))));
+                throw createUngroupedError(column);
             }
         });
         return rewritten;
+    }
+
+    private SqlException createUngroupedError(ColumnReference column) {
+        return new SqlException(
+                SqlState.GROUPING_ERROR,
+                "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+                        .formatted(scope.namespace().findColumnName(Expressions.getColumnIndexes(column))));
     }
 
     private Expression replaceKeys(Expression expression, @Nullable Expression parent) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
@@ -71,6 +72,12 @@ final class AnalyzerTest {
                             "SELECT s.interval AS value FROM (SELECT b::interval(0) FROM t ORDER BY b) s",
                             DataType.INTERVAL,
                             Map.of(1, "b"));
+                case "public.text_key" ->
+                    createView(
+                            name,
+                            "SELECT v FROM (SELECT b::varchar AS v FROM t) s GROUP BY v::text",
+                            DataType.of(TypeKind.VARCHAR),
+                            Map.of(1, "b"));
                 case "public.lost_column" ->
                     createView(
                             name,
@@ -118,6 +125,11 @@ final class AnalyzerTest {
         assertThat(StoredTexts.formatCurrentQuery(view, RELATIONS::findRelation, name -> name, _ -> true))
                 .isEqualTo(
                         "SELECT s.interval AS value FROM (SELECT b::interval(0) AS \"interval\" FROM t ORDER BY b) s");
+    }
+
+    @Test
+    void storedViewReadsAVarcharColumnFromItsTextKey() {
+        assertThatCode(() -> analyzeSql("TABLE text_key")).doesNotThrowAnyException();
     }
 
     @Test
