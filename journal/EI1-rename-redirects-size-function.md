@@ -1,4 +1,4 @@
-# EI1: a rename redirects the size function of an old view (open)
+# EI1: a rename redirects the size function of an old view (partly open)
 
 ## Found by
 
@@ -10,16 +10,21 @@ A view of 0.4.0 has `pg_relation_size('o')` for `a.o`, and reads `b.o`. After `a
 
 ## Cause
 
-By reading: `a.o` cannot become a dependency, because that could capture the view's other name. The literal then falls through to `b.o`, as in [BQ6](BQ6-regclass-literal-captured.md).
+`a.o` did not become a dependency, because the view had another of that name, which it might have captured. The literal then fell through to `b.o`, as in [BQ6](BQ6-regclass-literal-captured.md).
 
 ## Fix
 
-None was tried.
+The rename analyzes the view with and without the dependency, and adds it if every table reference and literal names the same relation in both.
+
+Still open: if the view reads `b.o` as `o`, and names a later `a.o` in a literal, the dependency would capture the reference. That literal gives 42P01 after the rename.
+A literal that stays plain for a reason of [KQ22](KQ22-regclass-literal-of-view.md), such as a missing privilege, still falls through to a later schema.
 
 ## Test
 
-It has none of its own. The expected failure of BQ6 shows that such a literal is not bound.
+In `SqlDifferenceTest`, `plainLiteralFollowsARenameBesideAReadTableOfTheSameName` failed without the fix, and
+`renameOfALiteralsTableDoesNotRedirectATableReference` covers the capture. `plainLiteralFollowsARenameOfATableThatHidesAReadTable` is expected to fail.
+A view that 0.4.0 had stored followed renames of both tables and of a schema, also through a backup and restore.
 
 ## Cost
 
-None.
+A rename analyzes such a view a few more times. If `a.o` had captured the literal (BQ6), renaming it no longer returns the literal to `b.o`.

@@ -217,7 +217,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EG1: subqueries that contain a self join were merged](EG1-self-join-inside-merged-subqueries.md)
 - [EG2: an outer join lost matches under a volatile CASE test](EG2-volatile-test-on-both-join-inputs.md)
 - [EF2: an aggregate was assigned to the query that a WITH item reads](EF2-aggregate-of-a-correlated-item.md)
-- [EI1: a rename redirects the size function of an old view (open)](EI1-rename-redirects-size-function.md)
+- [EI1: a rename redirects the size function of an old view (partly open)](EI1-rename-redirects-size-function.md)
 - [EI2: a subquery in a large query fails in a branch that no row takes (open)](EI2-large-query-loses-guards.md)
 - [EI3: `^@ ANY` no longer matched a group key](EI3-prefix-operator-misses-its-key.md)
 - [EI4: an expression over a volatile group key evaluated it again](EI4-volatile-key-evaluated-again.md)

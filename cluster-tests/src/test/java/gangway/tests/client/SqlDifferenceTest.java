@@ -255,6 +255,51 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    void plainLiteralFollowsARenameBesideAReadTableOfTheSameName() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA sized_a",
+                "CREATE SCHEMA sized_b",
+                "CREATE SCHEMA sized_c",
+                "CREATE TABLE sized_c.o (id) AS VALUES (1), (2)",
+                "SET search_path = sized_a, sized_b",
+                "CREATE VIEW sizes AS SELECT pg_relation_size('o') > 0, 'o'::regclass::text, count(*) FROM sized_c.o",
+                "CREATE TABLE sized_a.o (id) AS VALUES (1)",
+                "CREATE TABLE sized_b.o (id int)",
+                "RESET search_path",
+                "ALTER TABLE sized_a.o RENAME TO p");
+
+        client.assertRows("TABLE sized_a.sizes", "t|sized_a.p|2");
+    }
+
+    @Test
+    void renameOfALiteralsTableDoesNotRedirectATableReference() throws SQLException {
+        renameTableThatHidesAReadTable("kept");
+
+        client.assertRows("SELECT row_count FROM kept_a.sizes", "2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "EI1: a dependency would capture the table reference", withExceptions = SQLException.class)
+    void plainLiteralFollowsARenameOfATableThatHidesAReadTable() throws SQLException {
+        renameTableThatHidesAReadTable("hidden");
+
+        client.assertRows("SELECT has_data FROM hidden_a.sizes", "t");
+    }
+
+    private void renameTableThatHidesAReadTable(String prefix) throws SQLException {
+        client.execute(
+                "CREATE SCHEMA %s_a".formatted(prefix),
+                "CREATE SCHEMA %s_b".formatted(prefix),
+                "CREATE TABLE %s_b.o (id) AS VALUES (1), (2)".formatted(prefix),
+                "SET search_path = %1$s_a, %1$s_b".formatted(prefix),
+                "CREATE VIEW sizes AS SELECT pg_relation_size('%s_a.o') > 0 AS has_data, count(*) AS row_count FROM o"
+                        .formatted(prefix),
+                "CREATE TABLE %s_a.o (id) AS VALUES (1)".formatted(prefix),
+                "RESET search_path",
+                "ALTER TABLE %s_a.o RENAME TO p".formatted(prefix));
+    }
+
+    @Test
     void dependencyDoesNotCaptureARegclassLiteralOfASystemTable() throws SQLException {
         client.execute(
                 "CREATE SCHEMA shadow",

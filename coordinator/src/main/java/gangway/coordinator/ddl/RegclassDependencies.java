@@ -75,15 +75,18 @@ final class RegclassDependencies {
 
     /** Altering {@code view} can fail the rename, by a conflict or by its size, so its owner needs a privilege. */
     private static boolean canBindLiteral(ViewDefinition view, Relation relation, CatalogView catalog) {
-        return !mayCaptureName(view, relation.name())
-                && canDependOn(view.name(), relation, catalog)
-                && catalog.getAccess().createOwnerAccess(view).hasPrivilege(relation, Privilege.SELECT);
+        return canDependOn(view.name(), relation, catalog)
+                && catalog.getAccess().createOwnerAccess(view).hasPrivilege(relation, Privilege.SELECT)
+                && !capturesName(view, relation.name(), catalog);
     }
 
-    /** Returns whether an unqualified name of {@code view} could resolve to {@code dependency} instead of an existing one. */
-    private static boolean mayCaptureName(ViewDefinition view, QualifiedName dependency) {
+    /** Returns whether an unqualified name of {@code view} would resolve to {@code dependency} instead of an existing one. */
+    private static boolean capturesName(ViewDefinition view, QualifiedName dependency, CatalogView catalog) {
         return view.searchPath().contains(dependency.schema())
-                && view.originalNames().stream().anyMatch(name -> name.name().equals(dependency.name()));
+                && view.originalNames().stream().anyMatch(name -> name.name().equals(dependency.name()))
+                && !StoredTexts.listResolvedNames(view, catalog::findRelation)
+                        .equals(StoredTexts.listResolvedNames(
+                                view.addWeakDependency(dependency), catalog::findRelation));
     }
 
     /** A literal that names {@code relation} must not form a cycle or outlive a session. */

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,24 @@ public final class StoredTexts {
             texts.analyzeView(repaired);
             return List.copyOf(
                     texts.context.references.getRegclassRelations(repaired).values());
+        } catch (SqlException _) {
+            return List.of();
+        }
+    }
+
+    /** Returns the names of the relations of the table references and then the literals of {@code view}, or none if it is invalid. */
+    public static List<QualifiedName> listResolvedNames(
+            ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
+        StoredTexts texts = new StoredTexts(relations);
+        try {
+            ViewDefinition repaired = RepeatedLiterals.repairView(view, relations);
+            texts.analyzeView(repaired);
+            ReferenceRecorder references = texts.context.references;
+            return Stream.concat(
+                            references.getTableReads(repaired).stream().map(ReferenceRecorder.TableRead::relation),
+                            references.getRegclassRelations(repaired).values().stream())
+                    .map(Relation::name)
+                    .toList();
         } catch (SqlException _) {
             return List.of();
         }
