@@ -522,4 +522,5 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [Measure what the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [The test of wiped and corrupt replicas assumed that no shard moves](replica-test-assumed-fixed-placement.md)
+- [The soak test read the Raft log at an arbitrary point of its cycle](soak-sampled-a-sawtooth.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

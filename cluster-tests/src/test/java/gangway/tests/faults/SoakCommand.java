@@ -5,7 +5,9 @@ import com.google.common.collect.MultimapBuilder;
 import gangway.tests.faults.injector.NodeProcess;
 import gangway.tests.faults.injector.ProcessCluster;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -43,22 +45,27 @@ final class SoakCommand implements Callable<Integer> {
         return exitStatus;
     }
 
-    /** Each sync removes a worker's tombstones, so a single read could have any value up to the peak. */
-    private static long measurePeakTombstones(ProcessCluster cluster, long endNanos) throws Exception {
-        long peakCount = 0;
+    /** Syncs remove tombstones and compactions empty a Raft log, so a single read could have any value up to the peak. */
+    private static Map<String, Long> measurePeaks(ProcessCluster cluster, long endNanos) throws Exception {
+        Map<String, Long> peaksByResource = new HashMap<>();
         do {
-            peakCount = Math.max(
-                    peakCount, Long.parseLong(cluster.awaitValue("SELECT sum(tombstone_count) FROM gangway.workers")));
+            peaksByResource.merge(
+                    "peak tombstones",
+                    Long.valueOf(cluster.awaitValue("SELECT sum(tombstone_count) FROM gangway.workers")),
+                    Math::max);
+            for (NodeProcess node : cluster.listNodes()) {
+                peaksByResource.merge("peak Raft log KiB of " + node.getName(), node.measureRaftLogKib(), Math::max);
+            }
             Thread.sleep(250);
         } while (System.nanoTime() < endNanos);
-        return peakCount;
+        return peaksByResource;
     }
 
     private void collectSamples(ProcessCluster cluster) throws Exception {
         long startNanos = System.nanoTime();
         for (int sample = 1; sample <= SAMPLE_COUNT; sample++) {
             long endNanos = startNanos + TimeUnit.MINUTES.toNanos(durationMinutes) * sample / SAMPLE_COUNT;
-            samplesByResource.put("peak tombstones", measurePeakTombstones(cluster, endNanos));
+            measurePeaks(cluster, endNanos).forEach(samplesByResource::put);
             for (NodeProcess node : cluster.listNodes()) {
                 node.measureResources()
                         .forEach((resource, value) -> samplesByResource.put(resource + " of " + node.getName(), value));

@@ -75,18 +75,24 @@ public final class NodeProcess {
 
     /** Returns the node's use of each resource. Measuring the heap runs a full collection. */
     public Map<String, Long> measureResources() throws IOException {
+        long initialLogKib = measureRaftLogKib();
         String histogram = runCommand(Commands.getJdkTool("jcmd"), process.pid(), "GC.class_histogram")
                 .strip();
         Files.writeString(runDirectory.resolve(name + ".histogram"), histogram);
+        // A manager's heap has a copy of its log, which a compaction may have emptied during the histogram.
+        long logKib = Math.max(initialLogKib, measureRaftLogKib());
         return Map.of(
-                "heap KiB",
-                Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10,
+                "heap KiB without the Raft log",
+                (Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10) - logKib,
                 "threads",
                 countProcessEntries("task"),
                 "file handles",
-                countProcessEntries("fd"),
-                "Raft log KiB",
-                dataDirectory.resolve("log").toFile().length() >> 10);
+                countProcessEntries("fd"));
+    }
+
+    /** Returns 0 unless the node is a manager. */
+    public long measureRaftLogKib() {
+        return dataDirectory.resolve("log").toFile().length() >> 10;
     }
 
     boolean isAlive() {
