@@ -24,7 +24,8 @@ final class ClientConnection implements SessionClient {
     private final MessageWriter writer;
     private volatile @Nullable Session session;
     private volatile @Nullable SqlError terminationError;
-    /** Applies before the session opens and after it is terminated or closed. */
+    private volatile boolean hasTerminationDeadline;
+    /** Applies before the session opens, after it is closed, and if {@link #hasTerminationDeadline}. */
     private volatile long closeDeadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
 
     ClientConnection(ClientSocket socket) {
@@ -72,6 +73,9 @@ final class ClientConnection implements SessionClient {
     }
 
     void sendFatalError(SqlError error) {
+        if (terminationError != null) {
+            startTerminationTimeout();
+        }
         writer.writeFatalError(error);
         writer.flush();
     }
@@ -79,15 +83,18 @@ final class ClientConnection implements SessionClient {
     /** Called periodically by the server's monitor thread. Does not block. */
     void checkLiveness(long nowNanos) {
         Session currentSession = session;
-        if (currentSession == null || terminationError != null) {
+        if (currentSession == null || hasTerminationDeadline) {
             if (nowNanos - closeDeadlineNanos > 0) {
                 socket.close();
             }
         } else if (currentSession.isActiveSince(nowNanos - READ_AHEAD_DELAY.toNanos())) {
-            socket.startReadAhead(
-                    currentSession.getMemory(),
-                    () -> currentSession.terminate(new SqlError(
-                            SqlState.QUERY_CANCELED, "canceling statement because the client disconnected")));
+            socket.startReadAhead(currentSession.getMemory(), () -> {
+                // A termination closes the input, which also fails a pending read.
+                if (terminationError == null) {
+                    currentSession.terminate(new SqlError(
+                            SqlState.QUERY_CANCELED, "canceling statement because the client disconnected"));
+                }
+            });
         }
     }
 
@@ -99,10 +106,22 @@ final class ClientConnection implements SessionClient {
 
     @Override
     public void disconnect(SqlError error) {
+        startTerminationTimeout();
+        disconnectAfterResponse(error);
+    }
+
+    @Override
+    public void disconnectAfterResponse(SqlError error) {
         if (terminationError == null) {
-            closeDeadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
             terminationError = error;
             socket.closeInput();
+        }
+    }
+
+    private void startTerminationTimeout() {
+        if (!hasTerminationDeadline) {
+            closeDeadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
+            hasTerminationDeadline = true;
         }
     }
 }

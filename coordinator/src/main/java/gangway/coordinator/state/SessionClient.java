@@ -11,6 +11,9 @@ public interface SessionClient {
 
         @Override
         public void disconnect(SqlError error) {}
+
+        @Override
+        public void disconnectAfterResponse(SqlError error) {}
     };
 
     /** Sends a notice, or a warning if its SQLSTATE is not 00000, at once. Called on the session's thread. */
@@ -18,4 +21,7 @@ public interface SessionClient {
 
     /** Ends the connection with {@code error}. Called on any thread; does not block. */
     void disconnect(SqlError error);
+
+    /** Like {@link #disconnect}, but the client may take any time to read the response to its last request. */
+    void disconnectAfterResponse(SqlError error);
 }

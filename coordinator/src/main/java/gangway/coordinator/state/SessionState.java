@@ -334,7 +334,7 @@ public final class SessionState {
     public void terminateWhenIdle(SqlError cause) {
         drainCause = cause;
         if (cancellation.terminateIfIdle(cause, () -> transaction.getStatus() == TransactionStatus.IDLE)) {
-            client.disconnect(cause);
+            client.disconnectAfterResponse(cause);
         }
     }
 
