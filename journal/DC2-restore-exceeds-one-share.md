@@ -1,4 +1,4 @@
-# DC2: a backup of several teams may not fit an identical cluster (open)
+# DC2: a backup of several teams did not fit an identical cluster
 
 ## Found by
 
@@ -14,17 +14,18 @@ A restore writes all tables as one team. `SegmentLimit` lets several teams take 
 
 ## Fix
 
-None. A worker cannot tell a restore from a `COPY`. Two designs were rejected, and none was implemented:
+The coordinator marks the tasks that write a staged table, and workers refuse those only at twice the limit. It recognizes such a table by
+its owner, which is the temporary schema and which only an administrator's `gangway_stage_table` sets.
+
+Two other designs were rejected:
 
 - An exemption by the staged table's name would let any team take the others' shares, because any team can create a temporary table of that name.
 - Staging under the saved owners changes no worker's count until a manifest names them, and makes their `storage_limit`s stop the restore.
 
-A fix needs the restore's mark in the start message and in `WriteOrigin`, which changes the node protocol.
-
 ## Test
 
-`SegmentLimitTest.restoreOfSeveralTeamsExceedsTheLimit` is expected to fail.
+`FileBacklogTest.restoreMayUseTheSharesOfAllTeams` failed without the fix. `SegmentLimitTest` checks both bounds.
 
 ## Cost
 
-None.
+The node protocol has version 9. A restore into a cluster in use can take the segments that other teams' shares would have had, as a drain can.

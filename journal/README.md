@@ -195,7 +195,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DB6: the loader omitted the NULL rows of a one-column file](DB6-null-rows-of-one-column.md)
 - [DB7: percentages and plain numbers were mixed across files](DB7-percentages-across-files.md)
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired (open)](DC1-aborted-commit-is-not-repaired.md)
-- [DC2: a backup of several teams may not fit an identical cluster (open)](DC2-restore-exceeds-one-share.md)
+- [DC2: a backup of several teams did not fit an identical cluster](DC2-restore-exceeds-one-share.md)
 - [EB1: the loader refused `Infinity` among dates](EB1-capitalized-infinity.md)
 - [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
 - [EB3: the loader omitted a quoted row of spaces in a one-column file](EB3-quoted-blank-row.md)

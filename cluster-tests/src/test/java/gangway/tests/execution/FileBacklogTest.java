@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
@@ -92,6 +93,29 @@ final class FileBacklogTest {
                     .hasMessageContaining("has too many segments");
             cluster.executeSql("CREATE TABLE rates (id int)", "INSERT INTO rates VALUES (1)");
             assertThat(cluster.queryRows("SELECT id FROM rates")).containsExactly("1");
+        }
+    }
+
+    /** It stages the tables as {@code gangway restore} does, because a backup of this many segments takes minutes. */
+    @Test
+    void restoreMayUseTheSharesOfAllTeams() throws Exception {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 2);
+                Connection connection = cluster.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE saved (id int) WITH (shards = 1000) DISTRIBUTED BY (id)");
+            for (int index = 0; index < 60; index++) {
+                String stagedName;
+                try (ResultSet result =
+                        statement.executeQuery("SELECT gangway_stage_table(gangway_export_manifest(0))")) {
+                    result.next();
+                    stagedName = result.getString(1);
+                }
+                statement.execute("INSERT INTO pg_temp.%s SELECT generate_series(1, 20000)".formatted(stagedName));
+                statement.execute("ALTER TABLE pg_temp.%s RENAME TO staged_%s".formatted(stagedName, index));
+            }
+
+            assertThatThrownBy(() -> statement.execute("CREATE TEMPORARY TABLE restored_1 AS SELECT 1 AS id"))
+                    .hasMessageContaining("has too many segments");
         }
     }
 

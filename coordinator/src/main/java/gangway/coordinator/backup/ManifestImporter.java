@@ -72,7 +72,7 @@ final class ManifestImporter {
                     temporarySchema, access.identity().team()));
         }
         QualifiedName name = getStagedName(table);
-        // The owner is no team, so that no storage_limit applies.
+        // The owner is no team, so that no storage_limit applies. StartMessages recognizes a restore by it.
         importTable(table.definition(), name, new ObjectAttributes(temporarySchema, Map.of(), Map.of()));
         return name.name();
     }

@@ -20,6 +20,7 @@ import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.rpc.query.QueryMessage.StartQuery;
@@ -211,7 +212,16 @@ final class StartMessages {
                 stage.root() instanceof PlanNode.TableWrite write
                         ? listReplicas(write.table().id(), task.worker())
                         : Map.of(),
-                specification.isCompaction());
+                specification.isCompaction(),
+                stage.root() instanceof PlanNode.TableWrite write
+                        && isStagedForRestore(catalog.getTable(write.table().id())));
+    }
+
+    /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */
+    private static boolean isStagedForRestore(Table table) {
+        String schema = table.definition().name().schema();
+        return schema.startsWith(QualifiedName.TEMPORARY_SCHEMA)
+                && table.attributes().owner().equals(schema);
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param replicasByShard for a write, the live replicas of each shard that this task may write; otherwise empty
  * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
+ * @param isRestore whether the task writes a table that a full restore has staged
  */
 public record TaskAssignment(
         int stageId,
@@ -19,7 +20,8 @@ public record TaskAssignment(
         Partitioning partitioning,
         List<ShardScan> scans,
         Map<Integer, Replicas> replicasByShard,
-        boolean isCompaction) {
+        boolean isCompaction,
+        boolean isRestore) {
 
     /**
      * The live replicas of one shard.

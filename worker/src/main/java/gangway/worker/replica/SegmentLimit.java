@@ -34,7 +34,9 @@ public final class SegmentLimit {
         /** Its limit is an eighth higher, because it lets compaction merge large segments. */
         DELETION,
         /** It has no limit, because each of its segments replaces at least one. */
-        COMPACTION
+        COMPACTION,
+        /** A full restore loads the tables of all teams, so only the hard limit applies. */
+        RESTORE
     }
 
     /** {@code team} runs the write. It counts as the table's owner until a manifest names the owner. */
@@ -66,7 +68,8 @@ public final class SegmentLimit {
         long allowedCount = maxCount + (origin.kind() == WriteKind.DELETION ? maxCount / 8 : 0);
         long totalCount = store.countSegments();
         long tableCount = store.countSegments(tableId);
-        if (tableCount < MAX_TABLE_TO_FREE_RATIO * (allowedCount - totalCount)) {
+        if (tableCount < MAX_TABLE_TO_FREE_RATIO * (allowedCount - totalCount)
+                || (origin.kind() == WriteKind.RESTORE && totalCount < HARD_LIMIT_FACTOR * maxCount)) {
             return;
         }
 

@@ -42,6 +42,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final TaskServices services;
     private final List<ColumnDefinition> columns;
     private final boolean isCompaction;
+    private final boolean isRestore;
     private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
     private final Runnable checkpoint;
@@ -63,7 +64,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     TableWriter(
             PlanNode.TableWrite node,
-            boolean isCompaction,
+            TaskAssignment assignment,
             QueryContext query,
             TaskServices services,
             LongAdder writtenBytes,
@@ -73,7 +74,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
         clustering = new RowClustering(node.table(), new SortBuffers(), checkpoint);
         this.node = node;
         this.checkpoint = checkpoint;
-        this.isCompaction = isCompaction;
+        isCompaction = assignment.isCompaction();
+        isRestore = assignment.isRestore();
         this.query = query;
         this.services = services;
         columns = node.table().columns();
@@ -158,6 +160,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private WriteKind getWriteKind() {
         if (isCompaction) {
             return WriteKind.COMPACTION;
+        }
+        if (isRestore) {
+            return WriteKind.RESTORE;
         }
         return node.operation() == PlanNode.TableWrite.Operation.DELETE ? WriteKind.DELETION : WriteKind.INSERTION;
     }

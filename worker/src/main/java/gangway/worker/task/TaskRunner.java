@@ -61,8 +61,8 @@ public final class TaskRunner implements TaskContext {
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {
-                try (TableWriter writer = new TableWriter(
-                        node, assignment.isCompaction(), query, services, writtenBytes, driver::checkpoint)) {
+                try (TableWriter writer =
+                        new TableWriter(node, assignment, query, services, writtenBytes, driver::checkpoint)) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
                     }

@@ -1,6 +1,7 @@
 package gangway.worker.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.SqlException;
 import gangway.storage.SegmentId;
@@ -32,15 +33,29 @@ final class SegmentLimitTest {
 
     /** A restore writes all tables as one team. Two teams can store this many segments. */
     @Test
-    @ExpectedToFail("DC2")
     void restoreOfSeveralTeamsExceedsTheLimit() throws IOException {
         try (SegmentStore store = SegmentStore.openWithLog(directory)) {
             SegmentLimit limit = new SegmentLimit(store, "worker", 2048L * MAX_SEGMENT_COUNT);
-            var origin = new SegmentLimit.WriteOrigin("admin", SegmentLimit.WriteKind.INSERTION);
+            var origin = new SegmentLimit.WriteOrigin("admin", SegmentLimit.WriteKind.RESTORE);
             for (int tableId = 1; tableId <= MAX_SEGMENT_COUNT + MAX_SEGMENT_COUNT / 10; tableId++) {
                 limit.checkCapacity(tableId, origin);
                 store.storeSegments(List.of(new SmallSegment(new SegmentId(tableId, 0, 1), new byte[1])));
             }
+        }
+    }
+
+    @Test
+    void restoreStopsAtTwiceTheLimit() throws IOException {
+        try (SegmentStore store = SegmentStore.openWithLog(directory)) {
+            SegmentLimit limit = new SegmentLimit(store, "worker", 2048L * MAX_SEGMENT_COUNT);
+            var origin = new SegmentLimit.WriteOrigin("admin", SegmentLimit.WriteKind.RESTORE);
+            for (int tableId = 1; tableId <= 2 * MAX_SEGMENT_COUNT; tableId++) {
+                limit.checkCapacity(tableId, origin);
+                store.storeSegments(List.of(new SmallSegment(new SegmentId(tableId, 0, 1), new byte[1])));
+            }
+
+            assertThatThrownBy(() -> limit.checkCapacity(2 * MAX_SEGMENT_COUNT + 1, origin))
+                    .hasMessageContaining("too many segments");
         }
     }
 
