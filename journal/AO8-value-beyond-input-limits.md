@@ -18,6 +18,18 @@ It also parses them, so `backup` names the table, and `restore` restores the oth
 
 Such a table itself still cannot be restored. The limit on elements bounds a coordinator's heap for any client's input, and applying it to `array_agg` would fail queries that work.
 
+Lifting the limit for a restore was built and dropped. An administrator's columnar `COPY` reserved 128 bytes of session memory for each element
+instead, and `backup` accepted the array. 2,100,000 elements were then restored with 2 GiB of coordinator heap, but other sizes brought the original symptom back:
+
+| Elements | Coordinator heap | Worker heap | Result after a successful `backup` |
+| --- | --- | --- | --- |
+| 2,100,000 | 512 MiB | 1 GiB | 53200, and no table was restored |
+| 10,000,000 | 2 GiB | 2 GiB | The same |
+| 10,000,000 | 6 GiB | 256 MiB | The worker died, and no table was restored |
+
+`backup` cannot know the target's heaps, so it could no longer name the table. A fix must first bound the worker's memory for such a value, and let
+`restore` omit a table that does not fit. Sums of over 131,072 digits would need an exemption of their own.
+
 ## Test
 
 `BackupLimitsTest.namesATableWithAValueBeyondTheLimitsOfInput` failed without the fix.
