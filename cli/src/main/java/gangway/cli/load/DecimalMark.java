@@ -60,6 +60,10 @@ enum DecimalMark implements Convention {
         if (!number.matches()) {
             return null;
         }
+        // In 12,- the dash usually stands for a zero fraction, but it may be a trailing minus.
+        if ("".equals(number.group("fraction")) && number.group("suffix").equals("-")) {
+            return null;
+        }
         String magnitude = CharMatcher.inRange('0', '9').retainFrom(number.group("integer"))
                 + (number.group("fraction") == null ? "" : "." + number.group("fraction"))
                 + Objects.requireNonNullElse(number.group("exponent"), "");
