@@ -224,6 +224,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EJ1: two volatile WITH items of equal text were taken for one sort key](EJ1-equal-volatile-items-as-one-key.md)
 - [EJ2: a chain of WITH items with conditional subqueries gets 54001 (open)](EJ2-chain-of-guarded-items.md)
 - [FA1: a planned stop cut off the last rows for a slow reader](FA1-stop-truncates-response.md)
+- [FB1: a key with a volatile operand of CASE or nullif was evaluated again](FB1-volatile-operand-of-a-key.md)
+- [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

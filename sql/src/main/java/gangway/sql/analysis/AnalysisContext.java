@@ -127,6 +127,15 @@ final class AnalysisContext {
         return FunctionRegistry.isVolatile(value) ? shareValue(value) : value;
     }
 
+    /** Like {@link #shareIfVolatile}, for an operand of an expression that may be repeated as a group or sort key. */
+    Expression shareOperand(Expression operand) {
+        Expression shared = shareIfVolatile(operand);
+        if (!shared.equals(operand)) {
+            equivalence.addSharedOperand(shared, operand);
+        }
+        return shared;
+    }
+
     /** Returns a new column that holds {@code value}, and is computed where it is first used. */
     Expression shareValue(Expression value) {
         Definition<Expression> definition = allocator.defineColumn(value);

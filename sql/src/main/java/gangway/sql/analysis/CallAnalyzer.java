@@ -156,7 +156,7 @@ final class CallAnalyzer {
                 checkArgumentCount(name, arguments.size() == 2);
                 yield new WrittenConditions(scope)
                         .markImpliedBranches(SpecialForms.createNullIf(
-                                context.shareIfVolatile(arguments.getFirst()), arguments.getLast()));
+                                context.shareOperand(arguments.getFirst()), arguments.getLast()));
             }
             case "grouping" -> {
                 checkArgumentCount(name, !arguments.isEmpty() && arguments.size() <= MAX_GROUPING_ARGUMENT_COUNT);

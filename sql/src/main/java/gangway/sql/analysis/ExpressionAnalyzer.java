@@ -379,7 +379,7 @@ final class ExpressionAnalyzer {
     private Expression resolveCase(CaseExpression choice) {
         Expression operand = choice.operand() == null
                 ? null
-                : context.shareIfVolatile(Literals.resolveUnknown(analyzeExpression(choice.operand())));
+                : context.shareOperand(Literals.resolveUnknown(analyzeExpression(choice.operand())));
         context.caseDepth++;
         List<Case.Branch> branches = new ArrayList<>();
         for (WhenClause clause : choice.clauses()) {

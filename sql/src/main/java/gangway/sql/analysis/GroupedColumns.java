@@ -118,6 +118,7 @@ final class GroupedColumns {
         // Like a constant, an uncorrelated subquery keeps its value.
         if (!hasInputColumn(expression)
                 && !FunctionRegistry.isVolatile(expression)
+                && !context.equivalence.containsSharedOperand(expression)
                 && !(hasSubqueryKey && !context.findSourceIds(expression).isEmpty())) {
             return expression;
         }

@@ -29,6 +29,18 @@ final class SubqueryEquivalence {
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
     private final Map<Integer, Set<Integer>> outerSharedIdsByResult = new HashMap<>();
     private final Map<Integer, Set<VolatileSource>> volatileSourcesByResult = new HashMap<>();
+    private final Map<Expression, Expression> operandsBySharedColumn = new HashMap<>();
+
+    /** Records that {@code column} holds the volatile {@code operand}, for which each analysis allocates another column. */
+    void addSharedOperand(Expression column, Expression operand) {
+        operandsBySharedColumn.put(column, operand);
+    }
+
+    boolean containsSharedOperand(Expression value) {
+        return !operandsBySharedColumn.isEmpty()
+                && Expressions.containsNode(
+                        value, node -> node instanceof ColumnReference && operandsBySharedColumn.containsKey(node));
+    }
 
     /** {@code outerSharedIds} are the shared ids of the {@code WITH} items outside {@code subquery}. */
     void addSubquery(
@@ -107,6 +119,7 @@ final class SubqueryEquivalence {
         Expressions.visitNodes(value, node -> {
             if (node instanceof ColumnReference column
                     && !subqueriesByResult.containsKey(column.index())
+                    && !operandsBySharedColumn.containsKey(column)
                     && !callsByResult.containsKey(column.index())) {
                 ids.add(column.index());
             }
@@ -128,10 +141,16 @@ final class SubqueryEquivalence {
 
     /** Returns a form of {@code value}, only for comparison, in which equal subqueries have equal result columns. */
     Expression normalizeSubqueries(Expression value) {
-        return subqueriesByResult.isEmpty() ? value : renameColumns(restoreResults(value), Map.of());
+        return subqueriesByResult.isEmpty() && operandsBySharedColumn.isEmpty()
+                ? value
+                : renameColumns(restoreResults(value), Map.of());
     }
 
     private Expression restoreResults(Expression value) {
+        Expression operand = value instanceof ColumnReference ? operandsBySharedColumn.get(value) : null;
+        if (operand != null) {
+            return restoreResults(operand);
+        }
         ColumnReference result = resultsByInlinedValue.get(value);
         return result != null ? result : Expressions.mapChildren(restoreNullIf(value), this::restoreResults);
     }
