@@ -526,4 +526,5 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [Settle twenty contradictions between the documents of 0.4.0](document-contradictions.md)
 - [The test of wiped and corrupt replicas assumed that no shard moves](replica-test-assumed-fixed-placement.md)
 - [The soak test read the Raft log at an arbitrary point of its cycle](soak-sampled-a-sawtooth.md)
+- [The test of upgraded clusters assumed that all workers register together](upgrade-test-assumed-fixed-placement.md)
 - [View barriers: errors and measurements reveal removed rows](view-errors-reveal-rows.md)

@@ -2,6 +2,7 @@ package gangway.tests.backup;
 
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.cli.cluster.NodeRole;
@@ -46,6 +47,7 @@ class ReleasedClusterTest {
             assertThat(installArchive(archive, cluster))
                     .allMatch(state -> state.snapshot().position().index() > 0
                             && !state.entries().isEmpty());
+            startActiveNodes(cluster);
             startArchivedCluster(cluster);
 
             assertThat(cluster.queryRows(PLACEMENT_QUERY))
@@ -226,12 +228,30 @@ class ReleasedClusterTest {
         return states;
     }
 
+    /**
+     * Starts all nodes except the drained worker, and waits until they have registered. If two active workers register
+     * late, they and the drained one are a silent majority, so no shard moves.
+     */
+    private static void startActiveNodes(TestCluster cluster) {
+        List<LocalNode> nodes = Stream.of(NodeRole.WORKER, NodeRole.MANAGER, NodeRole.COORDINATOR)
+                .flatMap(role -> cluster.readClusterFile().listNodes(role).stream())
+                .filter(node -> !node.name().equals(DRAINED_WORKER))
+                .toList();
+        nodes.forEach(node -> cluster.startNode(node.name()));
+        waitUntilAsserted(
+                () -> assertThatNoException().isThrownBy(() -> cluster.queryRows("SELECT name FROM gangway.nodes")));
+        waitUntilRegistered(cluster, nodes);
+    }
+
     /** Waits until no node is registered at its archived address, to which a query would otherwise be sent. */
     private static void startArchivedCluster(TestCluster cluster) {
         cluster.startCluster();
+        waitUntilRegistered(cluster, cluster.readClusterFile().nodes());
+    }
+
+    private static void waitUntilRegistered(TestCluster cluster, List<LocalNode> nodes) {
         waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT address FROM gangway.nodes WHERE state <> 'dead'"))
-                .containsExactlyInAnyOrderElementsOf(
-                        listAddresses(cluster.readClusterFile().nodes())));
+                .containsExactlyInAnyOrderElementsOf(listAddresses(nodes)));
     }
 
     /** Starts only the managers, and kills all of them as soon as one logs {@code message}. */
