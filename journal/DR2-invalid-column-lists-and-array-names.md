@@ -17,9 +17,11 @@ A comparison with PostgreSQL 18.
 
 `TableMaintenance` refuses both lists. The parser reads the bounds, and such a type does not exist (42704).
 
+That fix also refused `VACUUM (ANALYSE) t (a)`, whose option had been ignored. The parser now reads both spellings.
+
 ## Test
 
-Four records of `table_creation.slt`. Without the fix, such statements had the results above.
+Six records of `table_creation.slt`. Without the fix, such statements had the results above.
 
 ## Cost
 

@@ -298,7 +298,12 @@ final class SchemaStatementParser {
                     .filter(option -> Collections.disjoint(option.values(), Set.of("false", "off", "0")))
                     .forEach(option -> options.add(option.name()));
         }
-        Stream.of("full", "freeze", "verbose", "analyze").filter(tokens::accept).forEach(options::add);
+        Stream.of("full", "freeze", "verbose", "analyze", "analyse")
+                .filter(tokens::accept)
+                .forEach(options::add);
+        if (options.remove("analyse")) {
+            options.add("analyze");
+        }
         return new Maintain(
                 commandTag,
                 Set.copyOf(options),
