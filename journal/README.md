@@ -226,6 +226,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FA1: a planned stop cut off the last rows for a slow reader](FA1-stop-truncates-response.md)
 - [FB1: a key with a volatile operand of CASE or nullif was evaluated again](FB1-volatile-operand-of-a-key.md)
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
+- [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

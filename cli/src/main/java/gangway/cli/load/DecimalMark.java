@@ -29,7 +29,7 @@ enum DecimalMark implements Convention {
     DecimalMark(String mark, String groupSeparator) {
         pattern = Pattern.compile("""
                 (?x) (?<prefix>[-+(\\u2212]?) \\h*+ (?=[%1$s]?\\d)
-                (?<integer> \\d{0,1000} | [1-9]\\d{0,2} (?:,\\d\\d){0,9}
+                (?<integer> \\d{0,1000} | [1-9]\\d{0,2} (?:,\\d\\d(?=,)){0,9}
                     (?<separator>[%2$s'\\u2019\\h]) \\d{3} (?:\\k<separator>\\d{3}){0,19} )
                 (?: [%1$s] (?<fraction>\\d{0,1000}) )? (?<exponent>[eE][-+]?\\d{1,3})? \\h*+ (?<suffix>[-)]?)""".formatted(mark, groupSeparator));
     }

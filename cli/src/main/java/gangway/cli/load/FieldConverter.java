@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the text of one column to the type of a table's column. It refuses a value that the type would change. */
 final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
+    private static final Pattern COMMA_BETWEEN_DIGITS = Pattern.compile("\\d,\\d");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
     private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|(?i:[-+]?infinity)");
     private static final Pattern SUFFIXED_ISO_DATE = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d.+");
@@ -262,6 +263,10 @@ final class FieldConverter {
                     case INTERVAL -> {
                         if (DecimalMark.POINT.normalizeText(text) != null) {
                             throw ValueErrors.createInvalidParameter("an interval needs a unit");
+                        }
+                        // SQL reads 7,5 h as 7 days and 5 hours.
+                        if (COMMA_BETWEEN_DIGITS.matcher(text).find()) {
+                            throw ValueErrors.createInvalidParameter("an interval needs a decimal point, not a comma");
                         }
                         yield codec.parseValue(text);
                     }

@@ -89,6 +89,7 @@ class LoadCommandTest {
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             a;b;c;d~1,234.50;1.234,50;1 234,5;$12 => => (1234.50,1234.50,1234.5,12)
             a|b|c|d~(7.00)|7.00-|$-|1.2E+3 => => (-7.00,-7.00,0,1200)
+            a;b;c~1,08 345;12,34,567.50;1,23,456 => => ("1,08 345",1234567.50,123456)
             a;b~1.234,-;12.- => => ("1.234,-",12.-)
             a;b;c;d;e~2024-01-31;31.01.2024;1/31/2024 2:30 PM;31-Jan-24;Jan 31, 2024 => => (2024-01-31,2024-01-31,"2024-01-31 14:30:00",2024-01-31,2024-01-31)
             Report,,~~a,b,c~1,"",x~a,b,c~NULL,,y~(2 rows affected) => => (,,y) (1,,x)
@@ -129,6 +130,20 @@ class LoadCommandTest {
         runLoad("ledger.rates", "--time-zone=Europe/Berlin", file).requireSuccess();
         assertThat(cluster.queryRows("SELECT rate || ' ' || (at AT TIME ZONE 'UTC') FROM ledger.rates"))
                 .containsExactly("0.125 2024-01-31 09:00:00");
+    }
+
+    @Test
+    void refusesADecimalCommaInAnInterval() throws IOException, SQLException {
+        cluster.executeSql("CREATE TABLE timesheet (id int, duration interval)");
+        Path file = directory.resolve("data.csv");
+
+        GangwayCommand.Result refusal = runLoad("timesheet", Files.writeString(file, "id;duration\n1;7,5 h\n"));
+        assertThat(refusal.output()).contains("an interval needs a decimal point");
+        assertThat(refusal.exitStatus()).isOne();
+        runLoad("timesheet", Files.writeString(file, "id;duration\n1;7.5 h\n2;1 day, 2:00:00\n"))
+                .requireSuccess();
+        assertThat(cluster.queryRows("SELECT duration::text FROM timesheet ORDER BY id"))
+                .containsExactly("07:30:00", "1 day 02:00:00");
     }
 
     @ParameterizedTest(name = "seed={0}")
