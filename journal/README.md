@@ -224,6 +224,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EJ1: two volatile WITH items of equal text were taken for one sort key](EJ1-equal-volatile-items-as-one-key.md)
 - [EJ2: a chain of WITH items with conditional subqueries gets 54001 (open)](EJ2-chain-of-guarded-items.md)
 - [FA1: a planned stop cut off the last rows for a slow reader](FA1-stop-truncates-response.md)
+- [FA2: writes failed at once if workers crashed together with the leader](FA2-workers-crash-with-the-leader.md)
 - [FB1: a key with a volatile operand of CASE or nullif was evaluated again](FB1-volatile-operand-of-a-key.md)
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)

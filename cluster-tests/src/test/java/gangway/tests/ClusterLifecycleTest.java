@@ -63,6 +63,39 @@ final class ClusterLifecycleTest {
     }
 
     @Test
+    void queuedHttpWritesWaitForAWorkerThatCrashedWithTheLeader() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 2)) {
+            cluster.executeSql(
+                    "CREATE TABLE parcels (id int) DISTRIBUTED BY (id)",
+                    "GRANT INSERT ON parcels TO PUBLIC",
+                    "CREATE TEAM inserter",
+                    "ALTER TEAM inserter PAUSE");
+            for (int id = 1; id <= 10; id++) {
+                HttpResponse<String> response = cluster.sendHttp(
+                        0,
+                        "inserter",
+                        "POST",
+                        "/v1/queries",
+                        "{\"sql\": \"INSERT INTO parcels VALUES (%s)\"}".formatted(id));
+                assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+            }
+            List.of(cluster.findLeader(), "worker-0").forEach(cluster::killNode);
+            cluster.executeSql("ALTER TEAM inserter RESUME");
+            waitUntilAsserted(
+                    () -> assertThat(cluster.queryRows("SELECT state FROM gangway.nodes WHERE name = 'worker-0'"))
+                            .containsExactly("dead"));
+
+            cluster.startNode("worker-0");
+
+            String ticketQuery = "SELECT state FROM gangway.tickets WHERE team = 'inserter'";
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(ticketQuery)).doesNotContain("queued", "running"));
+            assertThat(cluster.queryRows(ticketQuery)).containsOnly("succeeded");
+            assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
+                    .containsExactly("10|55");
+        }
+    }
+
+    @Test
     void httpWriteStopsWaitingForLostWorkersSoThatItsTeamCanRead() throws Exception {
         try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 3)) {
             cluster.executeSql("CREATE TABLE parcels AS SELECT 1 AS id");

@@ -2,6 +2,7 @@ package gangway.control.catalog;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.BitSet;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides which replicas have the files of one write, and whether they are enough for its commit. */
 public final class DurabilityRule {
     static final int MIN_DURABLE_COUNT = 2;
+
+    private static final String VIOLATION_HINT =
+            "A commit needs two in-sync replicas, on two hosts where there are two.";
 
     private final Table table;
     private final long writeId;
@@ -95,7 +99,12 @@ public final class DurabilityRule {
                 SqlState.SERIALIZATION_FAILURE,
                 "the write to shard %s of table %s is durable on %s of %s replicas, %s of them in sync"
                         .formatted(shard, table.definition().name(), durable.size(), all.size(), durableInSync.size()),
-                "A commit needs two in-sync replicas, on two hosts where there are two.");
+                VIOLATION_HINT);
+    }
+
+    /** Returns whether {@code error} is a result of {@link #findViolation}. */
+    public static boolean isViolation(SqlError error) {
+        return VIOLATION_HINT.equals(error.hint());
     }
 
     /** Returns whether {@code subset} has two workers on two hosts, or as many as {@code all} has. */
