@@ -104,13 +104,17 @@ public final class ManagerNode implements AutoCloseable {
         connectivity.onMessage(sender, message, getTimeMillis());
         if (message instanceof ManagerMessage.Renewal renewal && renewal.largeCommitBytes() > 0) {
             // A manager is silent while it decodes, logs or applies that commit, and so would any new leader be.
-            long durationMillis = Math.min(
-                    HEARTBEAT_EXTENSION_FACTOR * Timeouts.estimateTransferMillis(renewal.largeCommitBytes()),
-                    MAX_HEARTBEAT_EXTENSION_MILLIS);
+            long durationMillis = computeHeartbeatExtensionMillis(renewal.largeCommitBytes());
             applyToReplica(replica -> replica.raft().extendHeartbeatTimeout(durationMillis, getTimeMillis()));
         }
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
         scheduleStep();
+    }
+
+    static long computeHeartbeatExtensionMillis(long commitBytes) {
+        return Math.min(
+                HEARTBEAT_EXTENSION_FACTOR * Timeouts.estimateTransferMillis(commitBytes),
+                MAX_HEARTBEAT_EXTENSION_MILLIS);
     }
 
     /** A follower has no other urgent work, so it writes on this thread and saves a wake-up. */

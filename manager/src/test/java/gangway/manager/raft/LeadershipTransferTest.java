@@ -62,6 +62,19 @@ final class LeadershipTransferTest {
     }
 
     @Test
+    void postponesATransferUntilTheHeartbeatExtensionEnds() {
+        startGroup(3);
+        group.extendHeartbeatTimeouts(5_000);
+        leader.replica.setPriority(0);
+
+        group.runFor(4_900);
+        assertThat(countElections()).isZero();
+
+        group.runFor(1_000);
+        assertThat(getLeader()).isIn(followers);
+    }
+
+    @Test
     void limitsTransfersWhenEveryLeaderLosesItsPriority() {
         startGroup(3);
         for (long timeMillis = 0; timeMillis < LeadershipTransfer.COOLDOWN_MILLIS; timeMillis += 100) {
