@@ -26,15 +26,17 @@ commit takes 7 to 12 s. The extension is now 3 s for each 8 MiB, and still at mo
 still had a new leader. By reading, renewals that wait behind the commit lower the leader's priority, so that it hands over. It therefore starts no
 transfer during an extension, which delays a needed one as long. That cause was not traced in a failing run.
 Of 24 later runs beside five builds and a full test run, none had an election, and one lost the coordinator's lease.
+[KC10](KC10-huge-commit-stops-admission.md#lost-leases-and-elections) has the traced causes of such failures.
 
 ## Test
 
 `LargeCommitElectionTest` commits two million files on three real managers, and failed without the fix. Three cases of `RaftReplicaTest` cover
-a silent leader, silent followers, the loss of the leader during an extension, and the extension's end.
+a silent leader, silent followers, the loss of the leader during an extension, and the extension's end. `ManagerNodeTest` checks its length,
+and `LeadershipTransferTest` the postponed transfer.
 
 With the fix, the 463 tables caused no election. Another team's open transactions committed, and its queries waited for up to 6 s (KC10).
 5.2 million files on managers of 2 GiB caused no election and no expiry, and took 15 s. A commit at the limit of 192 MiB, ten million
-files, was not run. Leases are not extended, so a coordinator that needs 6 s to receive and apply a commit would lose its lease.
+files, was not run. Leases are not extended, so a coordinator that needs 6 s to receive a commit, or to apply it, would lose its lease.
 
 ## Cost
 

@@ -40,11 +40,37 @@ In an independent test on a busy machine, three commits of 191 MiB succeeded, an
 `bin/test` on two cores. On two cores with a load of about twice the machine's size, it failed three times of three, also with a doubled
 extension. These runs preceded the tripled extension, which is unchanged for the largest commits.
 
+### Lost leases and elections
+
+`LargeCommitElectionTest` was traced with the time of each send, decoding and step, on two cores beside busy loops. It had these causes:
+
+| Trace | Change |
+| --- | --- |
+| The coordinator decoded the commit's event for 4.6 s and applied it for 4.9 s, and acknowledged it only then. | It acknowledges a large event first, and applies it at a tick at least 100 ms later. Later batches wait unacknowledged, and the leader awaits them only from that acknowledgement. |
+| The coordinator sent the commit again after 6 s, while the leader applied it. Sometimes it did so at once, at the timeout of the preceding small command. Each copy blocked the renewals for up to 3 s, and the leader's I/O thread for up to 4 s. | A large commit starts its own resend timeout, which stops while the leader is silent. |
+| The leader sent the event again after 3 s, while the coordinator decoded it. | It resends a large event only if the coordinator reports a gap. |
+| The managers' heaps of 1 GiB had allocation stalls. | `ShardWrite` copies its decoded list of workers, which was three objects. The leader's longest step took 3.6 to 5.7 s in six runs with the copy, and 3.5 to 6.5 s in six without. |
+
+With the copies of the commit, the leader's I/O thread was busy for over 10 s, so the followers closed their connections and held an election.
+Leases were not extended, because that would weaken P4.
+
+| Passed runs, alternating, each in a new JVM on two cores of a busy machine | Before | After |
+| --- | --- | --- |
+| One busy loop | 3 of 8 | 8 of 8 |
+| Two busy loops | 2 of 10 | 10 of 10 |
+| Four busy loops | 0 of 2, not alternating | 4 of 4 |
+
+A coordinator that needs 6 s to decode the event, or 6 s to apply it, still loses its lease. A leader's step of 10 s still causes an election.
+
 ## Test
 
 `StorageProtocolTest.appliesAHugeCommitInShortSteps`, which is expected to fail. It compares the CPU time of the longest step
 with the 100 ms that a worker's replacement may delay a grant.
 
+`LargeCommitTest` has a case for each change of the first table under "Lost leases and elections". It also checks that a lost commit or event is still resent,
+and that a silent coordinator's lease still lasts 6 s.
+
 ## Cost
 
-None.
+A commit above 8 MiB is confirmed 100 to 200 ms later, and the events behind it wait as long. If such a commit is lost, its resend waits for as long
+as the leader was silent.

@@ -160,6 +160,7 @@ final class ControlFixture {
         final CoordinatorController controller;
         boolean canSend = true;
         boolean canReceive = true;
+        Predicate<ManagerMessage> isOutboundDropped = _ -> false;
 
         private final String name;
         private final List<CoordinatorEffect> effects = new ArrayList<>();
@@ -253,7 +254,7 @@ final class ControlFixture {
             for (CoordinatorEffect effect : newEffects) {
                 if (!(effect instanceof CoordinatorEffect.SendToManager send)) {
                     effects.add(effect);
-                } else if (canSend) {
+                } else if (canSend && !isOutboundDropped.test(send.message())) {
                     sendToManager(name, send.message());
                 }
             }

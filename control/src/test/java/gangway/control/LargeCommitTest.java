@@ -8,6 +8,8 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.EncodedSizes;
+import gangway.control.catalog.ShardWrite;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
@@ -20,13 +22,17 @@ import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The limits on the commands that a manager holds at once. */
+/** The limits on the commands that a manager holds at once, and the timeouts during a large commit. */
 final class LargeCommitTest {
     private static final List<CatalogChange> SMALL_CHANGES = createChanges(1 << 20);
     private static final List<CatalogChange> LARGE_CHANGES = createChanges(9 << 20);
+    private static final long LARGE_RESEND_TIMEOUT_MILLIS = Timeouts.RESEND_TIMEOUT_MILLIS
+            + Timeouts.estimateTransferMillis(EncodedSizes.estimateChanges(LARGE_CHANGES));
 
     private final ControlFixture cluster = new ControlFixture(1, 8);
     private final ControlFixture.Coordinator first = cluster.startCoordinator("first");
@@ -117,6 +123,110 @@ final class LargeCommitTest {
     }
 
     @Test
+    void timeoutOfAnEarlierCommandDoesNotResendALargeCommit() {
+        List<CommandBatch> batches = dropCommandBatches(first);
+        first.performEffects(startCommit(first, createChanges(1)));
+        cluster.advanceTime(Timeouts.RESEND_TIMEOUT_MILLIS / 2);
+        first.performEffects(startCommit(first, LARGE_CHANGES));
+
+        cluster.advanceTime(LARGE_RESEND_TIMEOUT_MILLIS - 500);
+        assertThat(batches.size()).isEqualTo(2);
+
+        first.isOutboundDropped = _ -> false;
+        cluster.advanceTime(1_500);
+        assertThat(first.listEffects(CoordinatorEffect.RequestCompleted.class)).hasSize(2);
+    }
+
+    @Test
+    void resendsALargeCommitOnlyToALeaderThatReplies() {
+        List<CommandBatch> batches = dropCommandBatches(first);
+        first.performEffects(startCommit(first, LARGE_CHANGES));
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+        first.canReceive = false;
+
+        cluster.advanceTime(2 * LARGE_RESEND_TIMEOUT_MILLIS);
+        assertThat(batches.size()).isOne();
+
+        first.canReceive = true;
+        first.isOutboundDropped = _ -> false;
+        cluster.advanceTime(LARGE_RESEND_TIMEOUT_MILLIS + 500);
+        assertThat(first.getLast(CoordinatorEffect.RequestCompleted.class).error())
+                .isNull();
+    }
+
+    @Test
+    void acknowledgesALargeEventBeforeApplyingItAndLaterEventsAfterwards() {
+        long oldVersion = first.controller.getCatalog().version();
+        List<CoordinatorMessage.EventBatch> batches = commitAndWithholdEvents();
+
+        List<CoordinatorEffect> effects = new ArrayList<>();
+        batches.forEach(batch -> effects.addAll(first.controller.onMessage("manager", batch, cluster.getNowMillis())));
+
+        assertThat(first.controller.getCatalog().version()).isEqualTo(oldVersion);
+        assertThat(listMessages(effects))
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        ManagerMessage.Renewal.class,
+                        renewal -> assertThat(renewal.receivedEventNumber())
+                                .isEqualTo(getRecord(first).getLastEventNumber() - 1));
+        assertThat(Lists.transform(
+                        first.controller.onTick(cluster.getNowMillis() + Timeouts.TICK_INTERVAL_MILLIS),
+                        effect -> effect.getClass().getSimpleName()))
+                .containsSubsequence("ChangesCommitted", "CatalogUpdated", "RequestCompleted");
+    }
+
+    @Test
+    void keepsTheLeaseIfDecodingAndApplyingALargeEventEachTakeLessThanALease() {
+        List<CoordinatorMessage.EventBatch> batches = commitAndWithholdEvents();
+        cluster.advanceTime(Timeouts.LEASE_DURATION_MILLIS - 1_000);
+        for (CoordinatorMessage.EventBatch batch : List.copyOf(batches)) {
+            first.performEffects(first.controller.onMessage("manager", batch, cluster.getNowMillis()));
+        }
+
+        first.canSend = false;
+        cluster.advanceTime(Timeouts.LEASE_DURATION_MILLIS - 1_000);
+
+        assertThat(getRecord(first).hasLease()).isTrue();
+        cluster.advanceTime(1_200);
+        assertThat(getRecord(first).hasLease()).isFalse();
+    }
+
+    @Test
+    void sendsALargeEventOnceAndExpiresTheLeaseIfItStaysUnacknowledged() {
+        List<CoordinatorMessage.EventBatch> batches = commitAndWithholdEvents();
+
+        cluster.advanceTime(Timeouts.LEASE_DURATION_MILLIS + Timeouts.RENEWAL_INTERVAL_MILLIS + 200);
+
+        assertThat(batches.stream()
+                        .flatMap(batch -> batch.events().stream())
+                        .filter(Event.CatalogChanged.class::isInstance)
+                        .count())
+                .isOne();
+        assertThat(getRecord(first).hasLease()).isFalse();
+    }
+
+    @Test
+    void resendsALostLargeEventWithinTheLease() {
+        commitAndWithholdEvents();
+        cluster.isDropped = _ -> false;
+
+        cluster.advanceTime(2 * Timeouts.LEASE_DURATION_MILLIS);
+
+        assertThat(first.listEffects(CoordinatorEffect.SnapshotsLost.class)).isEmpty();
+        assertThat(first.getLast(CoordinatorEffect.RequestCompleted.class).error())
+                .isNull();
+    }
+
+    @Test
+    void fileKeepsNoWrapperAroundItsDecodedWorkers() {
+        List<Integer> decodedWorkers = Collections.unmodifiableList(Arrays.asList(0, 1));
+
+        assertThat(new ShardWrite(0, 1, 0, 1, decodedWorkers, List.of()).durableWorkers())
+                .isEqualTo(decodedWorkers)
+                .hasSameClassAs(List.of(0, 1));
+    }
+
+    @Test
     void lostCoordinatorGivesUpItsTurn() {
         first.canReceive = false;
         first.performEffects(startCommit(first, LARGE_CHANGES));
@@ -183,6 +293,29 @@ final class LargeCommitTest {
             assertThat(restored.listEvents(restored.getAcknowledgedEventNumber() + 1, 10))
                     .containsOnlyOnce(event);
         }
+    }
+
+    /** Logs a large commit of {@link #first}. Returns a live list of its event batches, none of which is delivered. */
+    private List<CoordinatorMessage.EventBatch> commitAndWithholdEvents() {
+        List<CoordinatorMessage.EventBatch> batches = new ArrayList<>();
+        cluster.isDropped = message -> message instanceof CoordinatorMessage.EventBatch batch
+                && batch.coordinatorId() == first.controller.getCoordinatorId()
+                && batches.add(batch);
+        first.performEffects(startCommit(first, LARGE_CHANGES));
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+        assertThat(countCommits(cluster.log)).isOne();
+        return batches;
+    }
+
+    private CoordinatorRecord getRecord(ControlFixture.Coordinator coordinator) {
+        return cluster.manager.getState().getCoordinators().findById(coordinator.controller.getCoordinatorId());
+    }
+
+    /** Returns a live list of the dropped batches. Renewals still reach the leader. */
+    private static List<CommandBatch> dropCommandBatches(ControlFixture.Coordinator coordinator) {
+        List<CommandBatch> batches = new ArrayList<>();
+        coordinator.isOutboundDropped = message -> message instanceof CommandBatch batch && batches.add(batch);
+        return batches;
     }
 
     private static List<CoordinatorEffect> startCommit(

@@ -15,4 +15,9 @@ public record ShardWrite(
         long deletedRowCount,
         long byteCount,
         List<Integer> durableWorkers,
-        List<Long> replacedWriteIds) {}
+        List<Long> replacedWriteIds) {
+    public ShardWrite {
+        // A decoded list is three objects, and a commit has millions of them. The copy of a short list is one.
+        durableWorkers = List.copyOf(durableWorkers);
+    }
+}

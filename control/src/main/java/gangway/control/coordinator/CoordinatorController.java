@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
+import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
@@ -19,9 +21,12 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.RequestRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorController {
     private static final int OBJECT_COUNTER_BITS = 32;
+
+    /** The time for the host to send the acknowledgement of a large event, before applying that event blocks it. */
+    private static final long LARGE_EVENT_DELAY_MILLIS = Timeouts.TICK_INTERVAL_MILLIS;
+
+    private record DeferredEvent(Event event, long applyAtMillis) {}
+
+    private record DeferredBatch(String sender, CoordinatorMessage.EventBatch batch) {}
 
     private final long bootId;
     private final List<CoordinatorEffect> effects = new ArrayList<>();
@@ -50,6 +62,11 @@ public final class CoordinatorController {
     private long eventCatalogVersion;
     /** The registration under which the catalog was loaded. */
     private int catalogCoordinatorId;
+
+    /** The event of a large commit that is acknowledged but not yet applied. */
+    private @Nullable DeferredEvent largeEvent;
+    /** The batches that arrived after {@link #largeEvent}. The channel has not received them, so they are unacknowledged. */
+    private final Queue<DeferredBatch> deferredBatches = new ArrayDeque<>();
 
     private @Nullable CatalogDownload download;
     private final AtomicLong lastId = new AtomicLong();
@@ -232,6 +249,7 @@ public final class CoordinatorController {
     }
 
     public List<CoordinatorEffect> onTick(long nowMillis) {
+        applyLargeEvent(nowMillis);
         channel.onTick(nowMillis);
         queries.onTick(nowMillis, catalog);
         requests.onTick(nowMillis);
@@ -246,6 +264,10 @@ public final class CoordinatorController {
     }
 
     private void onEventBatch(String sender, CoordinatorMessage.EventBatch batch, long nowMillis) {
+        if (largeEvent != null) {
+            deferredBatches.add(new DeferredBatch(sender, batch));
+            return;
+        }
         if (batch.bootId() != bootId || batch.coordinatorId() < getCoordinatorId()) {
             return;
         }
@@ -256,8 +278,33 @@ public final class CoordinatorController {
             queries.onChannelReset();
             requests.onChannelReset();
         }
-        for (Event event : channel.receiveBatch(sender, batch, nowMillis)) {
+        Iterator<Event> events = channel.receiveBatch(sender, batch, nowMillis).iterator();
+        while (events.hasNext()) {
+            Event event = events.next();
+            // A large event ends its batch. Decoding and applying it can together take longer than a lease.
+            if (!events.hasNext() && download == null && isLargeCommit(event)) {
+                largeEvent = new DeferredEvent(event, nowMillis + LARGE_EVENT_DELAY_MILLIS);
+                channel.sendRenewal(nowMillis);
+            } else {
+                onEvent(event, nowMillis);
+            }
+        }
+    }
+
+    private static boolean isLargeCommit(Event event) {
+        return event instanceof Event.CatalogChanged changed
+                && EncodedSizes.estimateChanges(changed.changes()) > CommandBatch.MAX_SMALL_COMMIT_BYTES;
+    }
+
+    private void applyLargeEvent(long nowMillis) {
+        if (largeEvent != null && nowMillis >= largeEvent.applyAtMillis()) {
+            Event event = largeEvent.event();
+            largeEvent = null;
             onEvent(event, nowMillis);
+        }
+        while (largeEvent == null && !deferredBatches.isEmpty()) {
+            DeferredBatch deferred = deferredBatches.remove();
+            onEventBatch(deferred.sender(), deferred.batch(), nowMillis);
         }
     }
 

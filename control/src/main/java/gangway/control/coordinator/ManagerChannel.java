@@ -51,6 +51,7 @@ final class ManagerChannel {
     private long largeCommitBytes;
     private long nextRenewalAtMillis = Long.MIN_VALUE;
     private long resendAtMillis = Long.MAX_VALUE;
+    private long lastTickAtMillis;
 
     ManagerChannel(CoordinatorIdentity identity, List<String> managerAddresses, Consumer<CoordinatorEffect> effects) {
         this.identity = identity;
@@ -87,8 +88,16 @@ final class ManagerChannel {
             Command command = unsentCommands.remove();
             unacknowledgedCommands.add(command);
             unacknowledgedBytes += CommandBatch.estimateBytes(command);
+            if (isLargeCommitInTransit()) {
+                // The running timeout is that of the earlier commands, and can end before the commit is encoded.
+                resendAtMillis = Long.MAX_VALUE;
+            }
             sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
         }
+    }
+
+    private boolean isLargeCommitInTransit() {
+        return unacknowledgedBytes > CommandBatch.MAX_SMALL_COMMIT_BYTES;
     }
 
     /** Returns the largest estimated size of a commit that every manager that has replied can hold. */
@@ -175,6 +184,13 @@ final class ManagerChannel {
         if (nowMillis >= nextRenewalAtMillis) {
             sendRenewal(nowMillis);
         }
+        if (resendAtMillis != Long.MAX_VALUE
+                && isLargeCommitInTransit()
+                && nowMillis - leaderHeardAtMillis > Timeouts.RESEND_TIMEOUT_MILLIS) {
+            // The leader is silent while it processes the commit, and a copy would delay the renewals behind it.
+            resendAtMillis += nowMillis - lastTickAtMillis;
+        }
+        lastTickAtMillis = nowMillis;
         // The timeout starts at the first tick after the latest acknowledgement, so that no other call needs a clock.
         if (nowMillis >= resendAtMillis) {
             resendCommands();
@@ -203,7 +219,7 @@ final class ManagerChannel {
         return managers;
     }
 
-    private void sendRenewal(long nowMillis) {
+    void sendRenewal(long nowMillis) {
         // A renewal before the registration only requests it, so the next tick sends another.
         nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
         var renewal = new ManagerMessage.Renewal(

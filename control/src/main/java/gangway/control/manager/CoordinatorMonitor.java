@@ -12,6 +12,7 @@ import gangway.control.state.CoordinatorRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Tracks renewals on every manager. On the leader, it also delivers events and proposes expiries. */
 final class CoordinatorMonitor {
@@ -81,11 +82,15 @@ final class CoordinatorMonitor {
             return; // A newer leader exists.
         }
         boolean isOverdue = receivedEventNumber < progress.awaitedEventNumber;
-        if ((isOverdue || renewal.hasEventGap()) && timeMillis >= progress.resendAtMillis) {
+        OptionalLong largeEventNumber = coordinator.findLargeEventAfter(receivedEventNumber);
+        // An overdue large event is usually still being decoded. If it was lost, the next batch reveals the gap.
+        boolean needsResend = renewal.hasEventGap() || (isOverdue && largeEventNumber.isEmpty());
+        if (needsResend && timeMillis >= progress.resendAtMillis) {
             progress.sentEventNumber = receivedEventNumber;
         }
         if (!isOverdue) {
-            progress.awaitedEventNumber = coordinator.getLastEventNumber();
+            // The coordinator acknowledges a large event before it applies it, and the later events only afterwards.
+            progress.awaitedEventNumber = largeEventNumber.orElse(coordinator.getLastEventNumber());
             progress.awaitedSinceMillis = timeMillis;
         }
         if (receivedEventNumber > coordinator.getAcknowledgedEventNumber()) {

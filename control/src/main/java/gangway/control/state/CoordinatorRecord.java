@@ -8,6 +8,7 @@ import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** One boot of a coordinator: its lease, and the managers' end of its channel, which outlives an expiry. */
 public final class CoordinatorRecord {
@@ -86,7 +87,17 @@ public final class CoordinatorRecord {
 
     /** Returns whether the coordinator has yet to acknowledge the event of a large commit. */
     public boolean hasLargeEvent() {
-        return outbox.stream().anyMatch(event -> estimateBytes(event) > CommandBatch.MAX_SMALL_COMMIT_BYTES);
+        return findLargeEventAfter(acknowledgedEventNumber).isPresent();
+    }
+
+    /** Returns the number of the first unacknowledged event of a large commit that follows {@code eventNumber}. */
+    public OptionalLong findLargeEventAfter(long eventNumber) {
+        for (int index = (int) Math.max(0, eventNumber - acknowledgedEventNumber); index < outbox.size(); index++) {
+            if (estimateBytes(outbox.get(index)) > CommandBatch.MAX_SMALL_COMMIT_BYTES) {
+                return OptionalLong.of(acknowledgedEventNumber + index + 1);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     public static long estimateBytes(Event event) {
