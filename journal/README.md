@@ -225,9 +225,11 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [EJ2: a chain of WITH items with conditional subqueries gets 54001 (open)](EJ2-chain-of-guarded-items.md)
 - [FA1: a planned stop cut off the last rows for a slow reader](FA1-stop-truncates-response.md)
 - [FA2: writes failed at once if workers crashed together with the leader](FA2-workers-crash-with-the-leader.md)
+- [FA3: a failover advanced cluster time by an earlier outage](FA3-failover-adds-an-old-outage.md)
 - [FB1: a key with a volatile operand of CASE or nullif was evaluated again](FB1-volatile-operand-of-a-key.md)
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
+- [FC1: steady schema changes on an isolated coordinator delay its handover (open)](FC1-steady-commits-prevent-handover.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

@@ -40,6 +40,12 @@ public final class ManagerController {
     /** A commit is held as a message, as objects, as a log entry, as an event and in a snapshot, and each is copied. */
     private static final int HEAP_BYTES_PER_COMMIT_BYTE = 20;
 
+    /**
+     * Limits how far a new leader advances cluster time, so that a loss of quorum does not expire request ids. It covers the
+     * interval of the entries while a deadline is pending, and the slowest election.
+     */
+    private static final long MAX_ELECTION_STEP_MILLIS = 40_000;
+
     private final String name;
     private final Executor backgroundExecutor;
     private final HealthAggregator healthAggregator = new HealthAggregator();
@@ -60,6 +66,8 @@ public final class ManagerController {
     private LogRecord.@Nullable SetAbsentManagers absenceChange;
     /** The {@link LogEntry#epochId} of the current term, or 0 before its first entry. */
     private long epochId;
+    /** The {@link LogEntry#epochId} of the last applied entry. */
+    private long appliedEpochId;
 
     /**
      * Creates a controller that tells {@code warnings} why it proposes each expiry and each worker's death.
@@ -85,6 +93,8 @@ public final class ManagerController {
         epochId = 0;
         context.proposals.clear();
         synchronizeClusterTime(nowMillis);
+        clusterTimeOffsetMillis = Math.min(
+                clusterTimeOffsetMillis, context.state.getClusterTimeMillis() + MAX_ELECTION_STEP_MILLIS - nowMillis);
         coordinatorMonitor.onLeadershipGained(context.silenceClock.getTimeMillis(nowMillis));
         return drainMessages();
     }
@@ -196,6 +206,11 @@ public final class ManagerController {
         if (!context.state.getAbsentManagers().equals(previousAbsentManagers)) {
             absenceChange = null;
         }
+        if (entry.epochId() != appliedEpochId && !context.isLeader()) {
+            // A leader that has restarted continues from its log, and so is behind a manager that ran without a quorum.
+            clusterTimeOffsetMillis = Long.MIN_VALUE;
+        }
+        appliedEpochId = entry.epochId();
         synchronizeClusterTime(nowMillis);
         if (context.isLeader()) {
             long timeMillis = context.silenceClock.getTimeMillis(nowMillis);

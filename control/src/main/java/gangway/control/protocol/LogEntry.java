@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One entry of the replicated log.
  *
- * @param clusterTimeMillis a monotonic time for deadlines and aging, which stops while all managers are down
+ * @param clusterTimeMillis a monotonic time for deadlines and aging, which soon stops without a quorum
  * @param wallTimeMillis the leader's time since the Unix epoch, which is only displayed
  * @param policyVersion the leader's {@link #CURRENT_POLICY_VERSION}
  * @param previousAdmissions the decisions of the pass that ended the previous entry, which let a release with another
