@@ -1,4 +1,4 @@
-# EH3: the statistics that ANALYZE replaces are not charged to snapshots (open)
+# EH3: the statistics that ANALYZE replaces were not charged to snapshots
 
 ## Found by
 
@@ -15,13 +15,18 @@ where `ANALYZE` records nothing.
 
 ## Fix
 
-None was attempted. Comparing the statistics is not enough: either each new snapshot would visit every table, or `ANALYZE` would have to record
-a change, which alters the managers' replicated state.
+`ControlPlane` notes the version of the latest `ANALYZE` that it applies. If one lies between two versions, `SnapshotMemory` visits their tables,
+and also charges the statistics that were replaced without a write. The managers' state, the limit and the
+[first four versions](EH1-first-versions-are-not-counted.md) are unchanged. The case above gets 53200 at the 95th snapshot, with 67 MiB in use.
+
+A first attempt visited the tables for every version. With 20,000 tables, that raised the median time to open a snapshot from 3 to 13 ms.
 
 ## Test
 
-`SnapshotMemoryTest.countsStatisticsThatAnalyzeReplaced` is expected to fail.
+`SnapshotMemoryTest.countsStatisticsThatAnalyzeReplaced` failed without the fix. `doesNotCountTheStatisticsOfUnanalyzedTables` checks that
+other tables cause no refusal.
 
 ## Cost
 
-None.
+From a team's fifth open version, the first snapshot after an `ANALYZE` takes about 10 ms more per 20,000 tables. Before a refusal, that visit
+is repeated once for each such version, under the lock that all teams share. An `ANALYZE` counts toward the limit about as much as a write to its table.

@@ -183,7 +183,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DA2: one team's snapshots filled a coordinator's heap](DA2-snapshots-fill-the-heap.md)
 - [EH1: a team's first four snapshot versions are not counted (open)](EH1-first-versions-are-not-counted.md)
 - [EH2: idle sessions retained a catalog version](EH2-idle-sessions-retain-a-version.md)
-- [EH3: the statistics that ANALYZE replaces are not charged to snapshots (open)](EH3-analyze-is-not-charged.md)
+- [EH3: the statistics that ANALYZE replaces were not charged to snapshots](EH3-analyze-is-not-charged.md)
 - [EH4: a shared write history was charged to every team](EH4-shared-history-charged-to-every-team.md)
 - [DL1: pg_settings showed timeouts with a unit](DL1-timeout-units-in-pg-settings.md)
 - [DB1: the loader swapped day and month after a compact date](DB1-dates-after-a-compact-date.md)

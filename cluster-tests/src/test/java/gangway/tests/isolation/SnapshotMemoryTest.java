@@ -81,12 +81,9 @@ final class SnapshotMemoryTest {
 
     /** About 94 versions of these statistics fill the capacity. */
     @Test
-    @ExpectedToFail("EH3")
     void countsStatisticsThatAnalyzeReplaced() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            cluster.executeSql(IntStream.range(0, 1600)
-                    .mapToObj(index -> "1 AS c" + index)
-                    .collect(Collectors.joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
+            createWideTable(cluster);
 
             assertThatExceptionOfType(SQLException.class)
                     .isThrownBy(() -> {
@@ -96,6 +93,21 @@ final class SnapshotMemoryTest {
                         }
                     })
                     .withMessageContaining("team \"reports\" has too many snapshots");
+        } finally {
+            closeReaders();
+        }
+    }
+
+    /** Charging the wide table for each version would exceed the capacity. */
+    @Test
+    void doesNotCountTheStatisticsOfUnanalyzedTables() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            createWideTable(cluster);
+
+            for (int index = 0; index < 110; index++) {
+                cluster.executeSql("ANALYZE settings", "COMMENT ON TABLE staged IS 'version %s'".formatted(index));
+                assertThatNoException().isThrownBy(() -> openSnapshot(cluster, "reports"));
+            }
         } finally {
             closeReaders();
         }
@@ -120,6 +132,12 @@ final class SnapshotMemoryTest {
         } finally {
             closeReaders();
         }
+    }
+
+    private static void createWideTable(TestCluster cluster) throws SQLException {
+        cluster.executeSql(IntStream.range(0, 1600)
+                .mapToObj(index -> "1 AS c" + index)
+                .collect(Collectors.joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
     }
 
     private static void mergeIntoNewTables(TestCluster cluster, String namePrefix, int tableCount) throws Exception {

@@ -86,6 +86,7 @@ public final class ControlPlane {
     private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
     private final AtomicInteger pendingCommitCount = new AtomicInteger();
     private volatile Catalog catalog = Catalog.INITIAL;
+    private volatile long lastAnalyzeVersion;
     private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
     private volatile long renewalsSuspendedUntilMillis = Long.MIN_VALUE;
 
@@ -110,6 +111,11 @@ public final class ControlPlane {
     /** Returns the catalog replica, which may lack recent commits of other coordinators. */
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Returns the catalog version of the latest {@code ANALYZE} that this replica has applied, or 0. */
+    public long getLastAnalyzeVersion() {
+        return lastAnalyzeVersion;
     }
 
     public boolean hasLeader() {
@@ -318,8 +324,12 @@ public final class ControlPlane {
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }
-            case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) ->
+            case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) -> {
                 pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
+                if (changes.stream().anyMatch(CatalogChange.SetStatistics.class::isInstance)) {
+                    lastAnalyzeVersion = catalog.version() + 1;
+                }
+            }
             case CoordinatorEffect.SnapshotsLost() -> {
                 resumeRenewals();
                 pinsByRequestId.values().forEach(SnapshotPin::markEnded);

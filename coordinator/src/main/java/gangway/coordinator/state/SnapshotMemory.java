@@ -1,8 +1,11 @@
 package gangway.coordinator.state;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.VersionSizes;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class SnapshotMemory {
     /** A team may always have this many versions, and they are not measured. */
     private static final int UNCOUNTED_VERSION_COUNT = 4;
+
+    private static final int BYTES_PER_COLUMN_STATISTICS = 450;
 
     /** One snapshot's use of a version. It must be closed exactly once. */
     interface Reservation extends AutoCloseable {
@@ -34,12 +39,16 @@ public final class SnapshotMemory {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Charges {@code catalog} to {@code team}, or throws SQLSTATE 53200. */
-    Reservation reserveVersion(String team, Catalog catalog) {
-        PinnedVersion shared = allVersions.pinVersion(catalog);
+    /**
+     * Charges {@code catalog} to {@code team}, or throws SQLSTATE 53200.
+     *
+     * @param lastAnalyzeVersion at least the version of the latest {@code ANALYZE} that {@code catalog} includes
+     */
+    Reservation reserveVersion(String team, Catalog catalog, long lastAnalyzeVersion) {
+        PinnedVersion shared = allVersions.pinVersion(catalog, lastAnalyzeVersion);
         try {
             Reservation reservation =
-                    versionsByTeam.computeIfAbsent(team, TeamVersions::new).addSnapshot(catalog);
+                    versionsByTeam.computeIfAbsent(team, TeamVersions::new).addSnapshot(catalog, lastAnalyzeVersion);
             return () -> {
                 reservation.close();
                 allVersions.removeSnapshot(shared);
@@ -63,8 +72,33 @@ public final class SnapshotMemory {
                 && allVersions.measureTotalBytes() > capacityBytes;
     }
 
+    /**
+     * Estimates the statistics of {@code earlier} that {@code ANALYZE} replaced in tables without a write, which
+     * {@link VersionSizes} omits. The catalog does not list those tables, so this merges both maps in id order. Comparing
+     * references takes constant time per table, and charges nothing if {@code later} was decoded separately.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    private static long estimateAnalyzedBytes(Catalog earlier, Catalog later) {
+        long byteCount = 0;
+        PeekingIterator<Table> laterTables =
+                Iterators.peekingIterator(later.tables().values().iterator());
+        for (Table before : earlier.tables().values()) {
+            while (laterTables.hasNext() && laterTables.peek().getId() <= before.getId()) {
+                Table after = laterTables.next();
+                if (after.getId() == before.getId()
+                        && after.writes() == before.writes()
+                        && after.statistics() != before.statistics()) {
+                    byteCount += (long) BYTES_PER_COLUMN_STATISTICS
+                            * before.statistics().size();
+                }
+            }
+        }
+        return byteCount;
+    }
+
     private static final class PinnedVersion {
         final Catalog catalog;
+        final long lastAnalyzeVersion;
         int snapshotCount;
 
         /** The version against which {@code unsharedBytes} was measured, or -1. */
@@ -72,8 +106,16 @@ public final class SnapshotMemory {
 
         long unsharedBytes;
 
-        PinnedVersion(Catalog catalog) {
+        PinnedVersion(Catalog catalog, long lastAnalyzeVersion) {
             this.catalog = catalog;
+            this.lastAnalyzeVersion = lastAnalyzeVersion;
+        }
+
+        long estimateUnsharedBytes(Catalog previous) {
+            long byteCount = VersionSizes.estimateUnsharedBytes(previous, catalog);
+            return lastAnalyzeVersion > previous.version()
+                    ? byteCount + estimateAnalyzedBytes(previous, catalog)
+                    : byteCount;
         }
     }
 
@@ -88,8 +130,9 @@ public final class SnapshotMemory {
             this.team = team;
         }
 
-        synchronized PinnedVersion pinVersion(Catalog catalog) {
-            PinnedVersion pinned = versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog));
+        synchronized PinnedVersion pinVersion(Catalog catalog, long lastAnalyzeVersion) {
+            PinnedVersion pinned =
+                    versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog, lastAnalyzeVersion));
             pinned.snapshotCount++;
             return pinned;
         }
@@ -100,8 +143,8 @@ public final class SnapshotMemory {
             return totalBytes;
         }
 
-        synchronized Reservation addSnapshot(Catalog catalog) {
-            PinnedVersion pinned = pinVersion(catalog);
+        synchronized Reservation addSnapshot(Catalog catalog, long lastAnalyzeVersion) {
+            PinnedVersion pinned = pinVersion(catalog, lastAnalyzeVersion);
             try {
                 if (pinned.snapshotCount == 1 && versions.size() > UNCOUNTED_VERSION_COUNT) {
                     measureVersions();
@@ -126,7 +169,7 @@ public final class SnapshotMemory {
             Catalog previous = versions.firstEntry().getValue().catalog;
             for (PinnedVersion pinned : versions.values()) {
                 if (pinned.baseVersion != previous.version()) {
-                    setUnsharedBytes(pinned, VersionSizes.estimateUnsharedBytes(previous, pinned.catalog));
+                    setUnsharedBytes(pinned, pinned.estimateUnsharedBytes(previous));
                     pinned.baseVersion = previous.version();
                 }
                 previous = pinned.catalog;

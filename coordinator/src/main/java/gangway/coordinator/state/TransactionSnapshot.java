@@ -2,6 +2,7 @@ package gangway.coordinator.state;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.SnapshotPin;
 
@@ -17,7 +18,8 @@ record TransactionSnapshot(SnapshotPin pin, SnapshotMemory.Reservation reservati
         SnapshotPin pin = controlPlane.pinSnapshot();
         SnapshotMemory.Reservation reservation;
         try {
-            reservation = memory.reserveVersion(team, cancellation.awaitFuture(pin.getCatalog()));
+            Catalog catalog = cancellation.awaitFuture(pin.getCatalog());
+            reservation = memory.reserveVersion(team, catalog, controlPlane.getLastAnalyzeVersion());
         } catch (RuntimeException | Error exception) {
             pin.close();
             throw exception;
