@@ -15,7 +15,17 @@ and the 30th with four snapshots in all.
 
 ## Fix
 
-None was attempted. Without the allowance, a team's few ordinary snapshots could be refused for the writes of others.
+Two were built and run on a coordinator of 256 MiB, beside 36 `MERGE`s of a million rows. Both refused a backup that succeeds without them, and were rejected.
+
+| Attempt | Result | New refusal |
+|---|---|---|
+| Count a team's versions from its second | With one team, three of five snapshots were refused, and the coordinator survived. It still exited at the 27th `MERGE` when each team tried four snapshots, and when each of seven teams had one. | `backup` got 53200 after ten `MERGE`s, beside two snapshots of its team. |
+| Refuse every snapshot while the versions of all teams exceed 3/8 of the heap | With four snapshots in each of nine teams, 23 were refused, and the coordinator survived. | `backup` got 53200 after 15 `MERGE`s, beside three snapshots of another team, which breaks P7. |
+
+A new snapshot shares everything with the current catalog. Later writes make it costly, so a check at its start cannot tell a short transaction or a backup
+from one that will stay idle. A fix has to end open snapshots and release the references of their idle sessions
+([DH1](DH1-open-transactions-retain-history.md)), or keep the histories outside the versions. Neither was built.
+
 A third case, in which refused sessions retained their versions, is [EH2](EH2-idle-sessions-retain-a-version.md).
 
 ## Test
