@@ -27,7 +27,8 @@ A transaction with changes also keeps its version. Keeping the histories outside
 
 ## Test
 
-`WriteHistoryHeapTest.mergesIntoManyTablesBesideATransactionOfEachVersion` is expected to fail.
+`WriteHistoryHeapTest.mergesIntoManyTablesBesideATransactionOfEachVersion` is expected to fail. So is `heldCursorsReleaseTheirCatalogVersions`,
+which counts the live versions. One session with a cursor `WITH HOLD` after each insert into 1,600 columns ended a coordinator of 64 MiB with fewer than 90 cursors.
 
 ## Cost
 

@@ -3,12 +3,17 @@ package gangway.tests.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,6 +32,30 @@ final class WriteHistoryHeapTest {
     @ExpectedToFail("DH1")
     void mergesIntoManyTablesBesideATransactionOfEachVersion() throws Exception {
         mergeBesideSnapshots(TABLE_COUNT, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM staged");
+    }
+
+    /** Counts the versions instead of filling the heap, which takes about 90 versions of a wide table per 64 MiB. */
+    @Test
+    @ExpectedToFail(
+            value = "DH1: a cursor WITH HOLD retains its catalog version",
+            withExceptions = AssertionError.class)
+    void heldCursorsReleaseTheirCatalogVersions() throws Exception {
+        int cursorCount = 40;
+        try (TestCluster cluster = TestCluster.start("--managers=1", "--coordinators=1", "--workers=1");
+                Connection reader = cluster.openConnection(0, "admin");
+                Statement statement = reader.createStatement()) {
+            cluster.executeSql("CREATE TABLE settings AS SELECT 1 AS id", "CREATE TABLE target (k bigint)");
+            for (int index = 0; index < cursorCount; index++) {
+                cluster.executeSql("INSERT INTO target VALUES (1)");
+                statement.execute("DECLARE cursor_%s CURSOR WITH HOLD FOR SELECT * FROM settings".formatted(index));
+            }
+
+            assertThat(countLiveCatalogs(cluster.getNode("coordinator-0")
+                            .findProcess()
+                            .orElseThrow()
+                            .pid()))
+                    .isLessThan(cursorCount);
+        }
     }
 
     /** The last statement replaces the query's portal. */
@@ -72,6 +101,21 @@ final class WriteHistoryHeapTest {
         } finally {
             closeConnections(readers);
         }
+    }
+
+    private static int countLiveCatalogs(long processId) throws IOException {
+        Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+        Process process = new ProcessBuilder(jcmd.toString(), Long.toString(processId), "GC.class_histogram")
+                .redirectErrorStream(true)
+                .start();
+        String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        Matcher row = Pattern.compile("(\\d+) +\\d+ +gangway\\.control\\.catalog\\.Catalog\\s")
+                .matcher(histogram);
+        if (!row.find()) {
+            throw new IOException(
+                    "the class histogram of process %s has no Catalog: %s".formatted(processId, histogram));
+        }
+        return Integer.parseInt(row.group(1));
     }
 
     private static void closeConnections(List<Connection> connections) throws SQLException {
