@@ -1,4 +1,4 @@
-# EB3: the loader omitted a quoted row of spaces in a one-column file
+# EB3: the loader omitted a quoted row of spaces in a one-column file (partly open)
 
 ## Found by
 
@@ -14,12 +14,14 @@ The fix of DB6 kept only fields without a character.
 
 ## Fix
 
-Any quoted field of such a file is a row. A `""` near the top of a text column can still look like the end of a title block. That stops
-the load with a message that names `--header-line`.
+Any quoted field of such a file is a row.
+
+One case is open: a `""` near the top of a text column can look like the end of a title block, because `CsvLayout.readSample` skips it before
+the number of columns is known. That stops the load with a message that names `--header-line`. No fix was attempted.
 
 ## Test
 
-Two cases of `SourceFileTest.infersTypesFromAllValues` failed without the fix.
+Two cases of `SourceFileTest.infersTypesFromAllValues` failed without the fix. `readsAnEarlyNullRowOfOneTextColumn` is expected to fail.
 
 ## Cost
 

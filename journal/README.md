@@ -198,7 +198,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DC2: a backup of several teams did not fit an identical cluster](DC2-restore-exceeds-one-share.md)
 - [EB1: the loader refused `Infinity` among dates](EB1-capitalized-infinity.md)
 - [EB2: percentages were mixed with the numbers of a Parquet file](EB2-percentages-beside-parquet-numbers.md)
-- [EB3: the loader omitted a quoted row of spaces in a one-column file](EB3-quoted-blank-row.md)
+- [EB3: the loader omitted a quoted row of spaces in a one-column file (partly open)](EB3-quoted-blank-row.md)
 - [EB4: a date column with `infinity` gave no evidence to other files](EB4-date-order-of-a-file-with-infinity.md)
 - [EC2: an upgraded view that ended with a time literal gave XX000](EC2-view-ends-with-literal.md)
 - [EC4: a rename corrupted the exported text of a view](EC4-database-qualifier-in-export.md)

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SourceFileTest {
@@ -124,6 +125,16 @@ class SourceFileTest {
             """)
     void infersTypesFromAllValues(String lines, String option, String expected) throws IOException {
         assertThat(readFile(writeFile(lines.replace('~', '\n')), option)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "EB3: the header detection skips a quoted empty field",
+            withExceptions = LoadException.class)
+    void readsAnEarlyNullRowOfOneTextColumn() throws IOException {
+        Path path = writeFile("name\nElm\n\"\"\nOak\nAsh\nYew\nBox\n");
+
+        assertThat(readFile(path, null)).isEqualTo("name text / Elm / \\N / Oak / Ash / Yew / Box");
     }
 
     @ParameterizedTest
