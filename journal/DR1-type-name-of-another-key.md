@@ -1,4 +1,4 @@
-# DR1: pg_typeof read the key of another type
+# DR1: pg_typeof read the key of another type (partly open)
 
 ## Found by
 
@@ -18,11 +18,12 @@ An expression that calls `pg_typeof` keeps such casts.
 
 `SELECT v … GROUP BY v::text` is 42803 too, as in PostgreSQL and 0.4.0, and so is `v` as a sort or window key. A stored view may still contain it.
 Some expressions over `v` that PostgreSQL refuses, such as `v::varchar` or `coalesce(v, 'a'::text)`, still read that key, which has the same value.
-Refusing them all would need PostgreSQL's implicit casts for every operand.
+0.4.0 refused these two. Refusing them all would need PostgreSQL's implicit casts for every operand.
 
 ## Test
 
 Five statements of `cast_grouping_keys.slt`, which returned rows without the fix. `AnalyzerTest.storedViewReadsAVarcharColumnFromItsTextKey` covers views.
+`SqlDifferenceTest.refusesACastOfAVarcharThatIsGroupedOnlyAsText` and `refusesACoalesceOfAVarcharThatIsGroupedOnlyAsText` are expected to fail.
 
 ## Cost
 

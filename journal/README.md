@@ -236,7 +236,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [DP1: a rounded value was taken for its operand](DP1-rounded-value-matches-its-operand.md)
 - [DP2: ANALYZE accepted a column that does not exist](DP2-analyze-ignores-its-column-list.md)
 - [DP3: a cast to an interval with fields loses the column name](DP3-name-of-an-interval-cast.md)
-- [DR1: pg_typeof read the key of another type](DR1-type-name-of-another-key.md)
+- [DR1: pg_typeof read the key of another type (partly open)](DR1-type-name-of-another-key.md)
 - [DR2: invalid column lists were accepted, and _int4[] was a syntax error](DR2-invalid-column-lists-and-array-names.md)
 - [D4: A running read with a request id did not finish after its coordinator was lost](D4-running-read-with-request-id.md)
 - [D17: A manager could refuse its directory in an upgrade from 0.3.0](D17-snapshot-with-unlogged-grants.md)

@@ -2,6 +2,7 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.sql.SQLException;
 import java.util.Collections;
@@ -379,6 +380,33 @@ class SqlDifferenceTest extends ClientTestBase {
                 "f",
                 "t",
                 "t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "DR1: the cast reads the text key", withExceptions = AssertionError.class)
+    void refusesACastOfAVarcharThatIsGroupedOnlyAsText() {
+        assertUngroupedBesideTextKey("v::varchar");
+    }
+
+    @Test
+    @ExpectedToFail(value = "DR1: the operand reads the text key", withExceptions = AssertionError.class)
+    void refusesACoalesceOfAVarcharThatIsGroupedOnlyAsText() {
+        assertUngroupedBesideTextKey("coalesce(v, 'a'::text)");
+    }
+
+    @Test
+    void refusesAVarcharThatIsGroupedOnlyAsText() {
+        assertUngroupedBesideTextKey("v");
+    }
+
+    private void assertUngroupedBesideTextKey(String expression) {
+        String sql =
+                "SELECT %s FROM (SELECT id::varchar(10) AS v FROM orders) t GROUP BY v::text".formatted(expression);
+
+        assertThatExceptionOfType(SQLException.class)
+                .isThrownBy(() -> client.queryRows(sql))
+                .extracting(SQLException::getSQLState)
+                .isEqualTo("42803");
     }
 
     @Test
