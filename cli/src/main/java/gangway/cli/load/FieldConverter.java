@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
     private static final Pattern COMMA_BETWEEN_DIGITS = Pattern.compile("\\d,\\d");
+    private static final Pattern FIELD_WITHOUT_UNIT =
+            Pattern.compile("(?i)^[-+]?\\d+\\h++\\d[\\d.]*+\\h*+[a-z]|h(?:ours?|rs?)?\\h*+\\d+$");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
     private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|(?i:[-+]?infinity)");
     private static final Pattern SUFFIXED_ISO_DATE = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d.+");
@@ -267,6 +269,10 @@ final class FieldConverter {
                         // SQL reads 7,5 h as 7 days and 5 hours.
                         if (COMMA_BETWEEN_DIGITS.matcher(text).find()) {
                             throw ValueErrors.createInvalidParameter("an interval needs a decimal point, not a comma");
+                        }
+                        // SQL reads 7h30 as 7 hours and 30 seconds, and 1 200 h as 1 day and 200 hours.
+                        if (FIELD_WITHOUT_UNIT.matcher(text).find()) {
+                            throw ValueErrors.createInvalidParameter("each field of an interval needs a unit");
                         }
                         yield codec.parseValue(text);
                     }

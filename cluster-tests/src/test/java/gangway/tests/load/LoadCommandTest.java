@@ -133,6 +133,22 @@ class LoadCommandTest {
     }
 
     @Test
+    void refusesAnIntervalFieldWithoutAUnit() throws IOException, SQLException {
+        cluster.executeSql("CREATE TABLE shifts (id int, duration interval)");
+        Path file = directory.resolve("data.csv");
+
+        for (String duration : List.of("7h30", "1 200 h")) {
+            GangwayCommand.Result refusal = runLoad("shifts", Files.writeString(file, "id;duration\n1;" + duration));
+            assertThat(refusal.output()).contains("each field of an interval needs a unit");
+            assertThat(refusal.exitStatus()).isOne();
+        }
+        Files.writeString(file, "id;duration\n1;7h30m\n2;1 2:00:00\n3;1 month 2 days\n4;PT7H30M\n");
+        runLoad("shifts", file).requireSuccess();
+        assertThat(cluster.queryRows("SELECT duration::text FROM shifts ORDER BY id"))
+                .containsExactly("07:30:00", "1 day 02:00:00", "1 mon 2 days", "07:30:00");
+    }
+
+    @Test
     void refusesADecimalCommaInAnInterval() throws IOException, SQLException {
         cluster.executeSql("CREATE TABLE timesheet (id int, duration interval)");
         Path file = directory.resolve("data.csv");
