@@ -16,7 +16,8 @@ connections close, and waits 4.5 s for their heartbeats. Until then, a write use
 
 ## Fix
 
-The first four attempts of a write that was not durable are also delayed if the catalog lists enough live replicas. That takes 7 s.
+For 9 s after a change of the leader, a write that was not durable is also delayed if the catalog lists enough live replicas. The first version
+delayed four attempts under any leader, which caused [FF2](FF2-delayed-writes-block-reads.md).
 
 ## Test
 
@@ -24,4 +25,4 @@ The first four attempts of a write that was not durable are also delayed if the 
 
 ## Cost
 
-A write that live replicas fail to store is repeated 0.7 s later, and gets its error up to 7 s later.
+In those 9 s, a write that live replicas fail to store is delayed too, and its team's later tickets wait behind it.

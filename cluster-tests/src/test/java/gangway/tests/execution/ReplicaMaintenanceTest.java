@@ -2,10 +2,13 @@ package gangway.tests.execution;
 
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
+import gangway.control.protocol.Timeouts;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -138,6 +144,28 @@ class ReplicaMaintenanceTest {
 
         nodes.executeSql("INSERT INTO fees VALUES (2)");
         assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM fees")).containsExactly("2|3");
+    }
+
+    @Test
+    void writeThatLiveReplicasCannotStoreFailsWithoutDelays() throws Exception {
+        nodes.executeSql("CREATE TABLE fees (id int) DISTRIBUTED REPLICATED");
+        // Under a new leader, such a write waits for crashed workers to time out.
+        Thread.sleep(2 * Timeouts.WORKER_TIMEOUT_MILLIS);
+        for (String worker : List.of("worker-1", "worker-2", "worker-3")) {
+            Path directory = cluster.listSegmentFiles(worker).getFirst().getParent();
+            Files.move(directory, directory.resolveSibling("removed"));
+            Files.createFile(directory);
+        }
+
+        List<Duration> durations = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            assertThatThrownBy(() -> nodes.executeSql("INSERT INTO fees VALUES (1)"))
+                    .isInstanceOf(SQLException.class);
+            durations.add(stopwatch.elapsed());
+        }
+        Collections.sort(durations);
+        assertThat(durations.get(durations.size() / 2)).isLessThan(Duration.ofMillis(2_500));
     }
 
     @Test

@@ -41,6 +41,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -88,6 +89,8 @@ public final class ControlPlane {
     private volatile Catalog catalog = Catalog.INITIAL;
     private volatile long lastAnalyzeVersion;
     private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
+    private final AtomicLong leaderTerm = new AtomicLong();
+    private volatile long leaderChangedAtMillis = NodeTimer.readClockMillis();
     private volatile long renewalsSuspendedUntilMillis = Long.MIN_VALUE;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
@@ -120,6 +123,11 @@ public final class ControlPlane {
 
     public boolean hasLeader() {
         return NodeTimer.readClockMillis() - leaderHeardAtMillis < LEADER_TIMEOUT_MILLIS;
+    }
+
+    /** Returns whether the leader may have yet to time out the workers that crashed before its election. */
+    public boolean hasNewLeader() {
+        return NodeTimer.readClockMillis() - leaderChangedAtMillis < 2 * Timeouts.WORKER_TIMEOUT_MILLIS;
     }
 
     /** Completes with a catalog that includes every commit that preceded this call. */
@@ -251,8 +259,11 @@ public final class ControlPlane {
     }
 
     public void onMessage(NodeAddress sender, CoordinatorMessage message) {
-        if (message instanceof CoordinatorMessage.EventBatch) {
+        if (message instanceof CoordinatorMessage.EventBatch batch) {
             leaderHeardAtMillis = NodeTimer.readClockMillis();
+            if (leaderTerm.getAndSet(batch.term()) != batch.term()) {
+                leaderChangedAtMillis = NodeTimer.readClockMillis();
+            }
         }
         runStep(_ -> controller.onMessage(sender.toString(), message, NodeTimer.readClockMillis()));
     }

@@ -74,9 +74,6 @@ final class QueryExecution implements Attempt.Listener {
     /** A detached write then waits for its replicas in its plan, where the time of a cluster's start does not count. */
     private static final int MAX_UNDURABLE_ATTEMPT_COUNT = 4;
 
-    /** The delays of these attempts exceed the timeout after which a new leader marks a crashed worker as dead. */
-    private static final int MAX_UNDETECTED_LOSS_ATTEMPT_COUNT = 4;
-
     private static final long MEMORY_RETRY_DELAY_MILLIS = 200;
     private static final int MAX_ANALYSIS_COUNT = 4;
     private static final long SPACE_PRIORITY_TIMEOUT_MILLIS = 5_000;
@@ -790,7 +787,7 @@ final class QueryExecution implements Attempt.Listener {
         }
         boolean awaitsReplicas = specification.request().isDetached() && !isWritable(statistics.catalog(), writeNode);
         boolean awaitsWorkerTimeout = DurabilityRule.isViolation(failure.error())
-                && grant.attempt() <= MAX_UNDETECTED_LOSS_ATTEMPT_COUNT
+                && controlPlane.hasNewLeader()
                 && isWritable(statistics.catalog(), writeNode);
         if (failure instanceof FailureCause.WriteConflict
                 && (awaitsReplicas
