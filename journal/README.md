@@ -230,6 +230,9 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
 - [FC1: steady schema changes on an isolated coordinator delay its handover (open)](FC1-steady-commits-prevent-handover.md)
+- [FE1: a planned stop resets the connection of a pipelining client (open)](FE1-stop-resets-pipelining-client.md)
+- [FF2: while disks were full, a team's failing writes blocked its reads](FF2-delayed-writes-block-reads.md)
+- [FF3: the loader misread the intervals `7h30` and `1 200 h`](FF3-interval-field-without-unit.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stops a coordinator while the last write of a response waits for a client that does not read. */
 class SlowReaderStopTest {
@@ -55,5 +57,23 @@ class SlowReaderStopTest {
         }
         TestCluster.waitUntilAsserted(
                 () -> assertThat(coordinator.findProcess()).isEmpty());
+    }
+
+    /** The response fits into the coordinator's socket buffer, but not into the client's. */
+    @Test
+    @ExpectedToFail("FE1")
+    void completesTheResponseOfAClientThatSendsAnotherQuery() throws Exception {
+        try (WireClient client = WireClient.openSession(coordinator.sqlPort(), "admin")) {
+            client.sendMessage('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 1000)");
+            Thread.sleep(READ_DELAY);
+
+            ProcessHandle process = coordinator.findProcess().orElseThrow();
+            process.destroy();
+            process.onExit().completeOnTimeout(process, 30, TimeUnit.SECONDS).join();
+            client.sendMessage('Q', "SELECT 1");
+            Thread.sleep(READ_DELAY);
+
+            assertThat(client.readReplies()).endsWith("C:SELECT 1000", "Z:I");
+        }
     }
 }
