@@ -44,6 +44,22 @@ final class SegmentLimitTest {
         }
     }
 
+    /** No manifest has named the owners yet. */
+    @Test
+    @ExpectedToFail(value = "FF6", withExceptions = SqlException.class)
+    void teamWithinItsShareWritesRightAfterALargeRestore() throws IOException {
+        try (SegmentStore store = SegmentStore.openWithLog(directory)) {
+            SegmentLimit limit = new SegmentLimit(store, "worker", 2048L * MAX_SEGMENT_COUNT);
+            var origin = new SegmentLimit.WriteOrigin("admin", SegmentLimit.WriteKind.RESTORE);
+            for (int tableId = 1; tableId <= MAX_SEGMENT_COUNT + MAX_SEGMENT_COUNT / 10; tableId++) {
+                limit.checkCapacity(tableId, origin);
+                store.storeSegments(List.of(new SmallSegment(new SegmentId(tableId, 0, 1), new byte[1])));
+            }
+
+            limit.checkCapacity(1, new SegmentLimit.WriteOrigin("sales", SegmentLimit.WriteKind.INSERTION));
+        }
+    }
+
     @Test
     void restoreStopsAtTwiceTheLimit() throws IOException {
         try (SegmentStore store = SegmentStore.openWithLog(directory)) {
