@@ -20,7 +20,11 @@ The test compares each two minutes' peak of the log, as it does for tombstones, 
 
 ## Test
 
-`bin/test-faults soak`.
+`bin/test-faults soak`, twice. In both runs the logs peaked at 16 MiB, and no heap had grown beyond its limit.
+
+The first run shared its cores with a CI run, and failed the unchanged check of tombstones: 2,175 against a baseline of 1,459. Its audit logs show
+why. The load on those cores fell, so releases rose from at most 39,488 in two minutes to 60,705, with 2,506 in three seconds. The second run, at
+436bdf5c, had its cores to itself and passed.
 
 ## Cost
 
