@@ -410,6 +410,14 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "FF1: the padded input evaluates the operand", withExceptions = AssertionError.class)
+    void outerJoinEvaluatesARepeatedVolatileOperandForEachPair() throws SQLException {
+        client.assertRows("""
+                SELECT count(DISTINCT id IS NULL) FROM generate_series(1, 1000) n
+                LEFT JOIN (SELECT id FROM orders WHERE id = 1) o ON id = nullif(random(1, 2), -n)""", "2");
+    }
+
+    @Test
     void matchesAnImplicitCastWithAGroupKey() {
         assertSucceeds("SELECT id + 0.5 FROM orders GROUP BY id::numeric");
     }

@@ -3,9 +3,12 @@ package gangway.sql.algebra;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import java.util.BitSet;
 
 /** Assigns the ids of the columns and shared queries of one statement. */
 public final class ColumnAllocator {
+    private final BitSet volatileOperandIds = new BitSet();
     private int nextId;
 
     /** Returns an allocator whose columns do not occur in {@code tree}. */
@@ -24,6 +27,25 @@ public final class ColumnAllocator {
 
     public Definition<Expression> defineColumn(Expression value) {
         return new Definition<>(createColumn(value.type()), value);
+    }
+
+    /** Records that {@code column} holds a volatile operand, which must be evaluated as often as the operator that reads it. */
+    public void addVolatileOperand(ColumnReference column) {
+        volatileOperandIds.set(column.index());
+    }
+
+    public boolean readsVolatileOperand(Expression value) {
+        return Expressions.getColumnIndexes(value).intersects(volatileOperandIds);
+    }
+
+    /** Returns the ids of the volatile operands that {@code node} itself reads. */
+    public BitSet findVolatileOperands(QueryNode node) {
+        if (volatileOperandIds.isEmpty()) {
+            return new BitSet();
+        }
+        BitSet ids = QueryNodes.getColumnIds(QueryNodes.getExpressions(node));
+        ids.and(volatileOperandIds);
+        return ids;
     }
 
     public Definition<AggregateComputation> defineAggregate(AggregateComputation value) {

@@ -140,6 +140,9 @@ final class AnalysisContext {
     Expression shareValue(Expression value) {
         Definition<Expression> definition = allocator.defineColumn(value);
         subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
+        if (FunctionRegistry.isVolatile(value)) {
+            allocator.addVolatileOperand(definition.column());
+        }
         return definition.column();
     }
 

@@ -1,5 +1,7 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -125,7 +127,8 @@ final class JoinAnalyzer {
     }
 
     /** Joins each subquery of the condition to the input whose columns it uses. */
-    private QueryNode createOuterJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression condition) {
+    private QueryNode createOuterJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression original) {
+        Expression condition = inlineVolatileOperands(original);
         BitSet preservedSubqueries = new BitSet();
         BitSet paddedSubqueries = new BitSet();
         BitSet preservedUsedIds = new BitSet();
@@ -154,6 +157,27 @@ final class JoinAnalyzer {
                 attachSubqueries(preserved, preservedSubqueries),
                 attachSubqueries(padded, paddedSubqueries),
                 condition);
+    }
+
+    /** Inlines each volatile operand that has only one use, so that it is evaluated for each pair of rows and not by one input. */
+    private Expression inlineVolatileOperands(Expression condition) {
+        if (!context.allocator.readsVolatileOperand(condition)) {
+            return condition;
+        }
+        Multiset<Integer> usedIds = HashMultiset.create();
+        Expressions.visitNodes(condition, node -> {
+            if (node instanceof ColumnReference column) {
+                context.findUsedIds(column.index()).stream().forEach(usedIds::add);
+            }
+        });
+        return Expressions.rewriteBottomUp(
+                condition,
+                node -> node instanceof ColumnReference column
+                                && usedIds.count(column.index()) == 1
+                                && context.allocator.readsVolatileOperand(column)
+                                && context.subqueries.get(column.index()) instanceof Subquery.SharedValue shared
+                        ? shared.definition().value()
+                        : node);
     }
 
     private QueryNode createDependentJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression condition) {

@@ -140,6 +140,9 @@ final class SubqueryAnalyzer {
     private Expression registerDisjunction(QueryNode query, Expression test) {
         ColumnReference result = context.allocator.createColumn(DataType.BOOLEAN);
         registerSubquery(result, new Subquery.AnyRow(query, test, result));
+        if (context.allocator.readsVolatileOperand(test)) {
+            context.allocator.addVolatileOperand(result);
+        }
         return result;
     }
 

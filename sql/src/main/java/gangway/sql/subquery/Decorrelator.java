@@ -578,10 +578,21 @@ final class Decorrelator {
     }
 
     /** The rewritten operator no longer runs once for each outer row, which a volatile function would reveal. */
-    private static void rejectVolatile(QueryNode node) {
-        if (QueryNodes.getExpressions(node).stream().anyMatch(FunctionRegistry::isVolatile)) {
-            throw SqlException.createUnsupported("a volatile function in this correlated subquery");
+    private void rejectVolatile(QueryNode node) {
+        if (QueryNodes.getExpressions(node).stream().anyMatch(FunctionRegistry::isVolatile)
+                || readsInnerOperand(node)) {
+            throw createVolatileError();
         }
+    }
+
+    static SqlException createVolatileError() {
+        return SqlException.createUnsupported("a volatile function in this correlated subquery");
+    }
+
+    /** Returns whether {@code node} reads a volatile operand that the subquery itself computes. */
+    private boolean readsInnerOperand(QueryNode node) {
+        BitSet ids = allocator.findVolatileOperands(node);
+        return QueryNodes.getInputs(node).stream().anyMatch(input -> DependentJoins.emitsAny(input, ids));
     }
 
     private boolean isCorrelated(QueryNode tree) {

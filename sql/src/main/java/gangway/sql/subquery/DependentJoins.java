@@ -63,17 +63,39 @@ public final class DependentJoins {
 
     /** Pairs each left row with each row that {@code right} gives for it. */
     QueryNode joinLateral(QueryNode left, QueryNode right) {
+        return joinLateral(left, right, new BitSet());
+    }
+
+    /** {@code operandIds} are the volatile operands that the operators above {@code right} read, which must be evaluated for each left row. */
+    private QueryNode joinLateral(QueryNode left, QueryNode right, BitSet operandIds) {
         if (right instanceof Rows rows && rows.columns().isEmpty() && hasOneRow(rows)) {
             return left;
         }
-        if (!isDependent(left, right)) {
+        boolean hasOperand = emitsAny(right, operandIds);
+        if (!hasOperand && !isDependent(left, right)) {
             return new Join(Join.Kind.INNER, left, right, Constant.TRUE);
         }
+        BitSet inputOperandIds = allocator.findVolatileOperands(right);
+        inputOperandIds.or(operandIds);
+        UnaryOperator<QueryNode> inputJoiner = input -> joinLateral(left, input, inputOperandIds);
         return switch (right) {
             // An operator that treats each row separately can run above the join, where the left columns are available.
             case Filter _, Extend _, Generate _, Expand _ ->
-                QueryNodes.mapNode(right, input -> joinLateral(left, input), UnaryOperator.identity());
-            case Sort sort when !sort.isLimited() -> joinLateral(left, sort.input());
+                QueryNodes.mapNode(right, inputJoiner, UnaryOperator.identity());
+            case Sort sort when !sort.isLimited() -> joinLateral(left, sort.input(), operandIds);
+            // So can a join that treats each row of its left input separately.
+            case Join join
+            when join.kind() != Join.Kind.FULL && emitsAny(join.left(), inputOperandIds) ->
+                createJoin(join.kind(), inputJoiner.apply(join.left()), join.right(), join.condition());
+            case Mark mark
+            when emitsAny(mark.left(), inputOperandIds) ->
+                createMark(new Mark(
+                        inputJoiner.apply(mark.left()),
+                        mark.right(),
+                        mark.condition(),
+                        mark.membershipTest(),
+                        mark.mark()));
+            case QueryNode _ when hasOperand -> throw Decorrelator.createVolatileError();
             case Rows rows -> new Expand(left, rows.columns(), rows.rows());
             case Aggregate aggregate
             when aggregate.keys().isEmpty() ->
@@ -85,6 +107,10 @@ public final class DependentJoins {
                 });
             default -> decorrelateJoin(Join.Kind.INNER, left, right, Constant.TRUE);
         };
+    }
+
+    static boolean emitsAny(QueryNode node, BitSet columnIds) {
+        return !columnIds.isEmpty() && QueryNodes.getOutputIds(node).intersects(columnIds);
     }
 
     /** Applies {@code outerJoin} to {@code aggregate}, and makes each count 0 in the rows that the join pads with NULL. */
