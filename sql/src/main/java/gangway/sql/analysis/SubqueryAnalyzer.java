@@ -37,8 +37,8 @@ final class SubqueryAnalyzer {
     private final AnalysisContext context;
     private final Scope scope;
 
-    /** The volatile views and outer {@code WITH} items that the last analyzed subquery reads. */
-    private Set<VolatileSource> volatileSources = Set.of();
+    /** The volatile views and outer {@code WITH} items that the last analyzed subquery reads, once for each reference, in order. */
+    private List<VolatileSource> volatileSources = List.of();
 
     SubqueryAnalyzer(AnalysisContext context, Scope scope) {
         this.context = context;
@@ -122,7 +122,7 @@ final class SubqueryAnalyzer {
         volatileSources = context.volatileSources.subList(firstSourceIndex, context.volatileSources.size()).stream()
                 .filter(source ->
                         !(source instanceof VolatileSource.Item item) || outerSharedIds.contains(item.sharedId()))
-                .collect(Collectors.toSet());
+                .toList();
         return result;
     }
 

@@ -28,7 +28,7 @@ final class SubqueryEquivalence {
     private final Map<ColumnReference, ColumnReference> canonicalColumns = new HashMap<>();
     private final Map<List<Object>, ColumnReference> resultsBySignature = new HashMap<>();
     private final Map<Integer, Set<Integer>> outerSharedIdsByResult = new HashMap<>();
-    private final Map<Integer, Set<VolatileSource>> volatileSourcesByResult = new HashMap<>();
+    private final Map<Integer, List<VolatileSource>> volatileSourcesByResult = new HashMap<>();
     private final Map<Expression, Expression> operandsBySharedColumn = new HashMap<>();
 
     /** Records that {@code column} holds the volatile {@code operand}, for which each analysis allocates another column. */
@@ -47,7 +47,7 @@ final class SubqueryEquivalence {
             ColumnReference result,
             Subquery subquery,
             Set<Integer> outerSharedIds,
-            Set<VolatileSource> volatileSources) {
+            List<VolatileSource> volatileSources) {
         subqueriesByResult.put(result.index(), subquery);
         outerSharedIdsByResult.put(result.index(), outerSharedIds);
         volatileSourcesByResult.put(result.index(), volatileSources);
@@ -74,7 +74,7 @@ final class SubqueryEquivalence {
             QueryNode query,
             Definition<Expression> result,
             Set<Integer> outerSharedIds,
-            Set<VolatileSource> volatileSources) {
+            List<VolatileSource> volatileSources) {
         if (!Expressions.getColumnIndexes(inlinedValue).isEmpty()) {
             resultsByInlinedValue.put(inlinedValue, result.column());
             addSubquery(
@@ -203,7 +203,7 @@ final class SubqueryEquivalence {
         UnaryOperator<Expression> renamer =
                 value -> CanonicalForms.createStrictForm(renameColumns(value, localColumns));
         List<Object> signature = new ArrayList<>(List.of(subquery.getClass(), renamer.apply(result)));
-        signature.add(volatileSourcesByResult.getOrDefault(result.index(), Set.of()));
+        signature.add(volatileSourcesByResult.getOrDefault(result.index(), List.of()));
         for (QueryNode node : nodes) {
             QueryNode renamed = QueryNodes.mapNode(node, UnaryOperator.identity(), renamer);
             signature.add(List.of(
