@@ -418,6 +418,11 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    void explainAcceptsAnalyseAsAnOption() throws SQLException {
+        assertThat(client.queryRows("EXPLAIN (ANALYSE) TABLE orders").getLast()).contains("Execution Time");
+    }
+
+    @Test
     void matchesAnImplicitCastWithAGroupKey() {
         assertSucceeds("SELECT id + 0.5 FROM orders GROUP BY id::numeric");
     }

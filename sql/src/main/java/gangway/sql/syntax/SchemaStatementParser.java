@@ -300,10 +300,8 @@ final class SchemaStatementParser {
         }
         Stream.of("full", "freeze", "verbose", "analyze", "analyse")
                 .filter(tokens::accept)
+                .map(TokenCursor::normalizeOptionName)
                 .forEach(options::add);
-        if (options.remove("analyse")) {
-            options.add("analyze");
-        }
         return new Maintain(
                 commandTag,
                 Set.copyOf(options),

@@ -166,10 +166,14 @@ final class TokenCursor {
     List<Option> parseOptions() {
         return parseParenthesizedList(() -> {
             int position = getPosition();
-            String name = parseLabel();
+            String name = normalizeOptionName(parseLabel());
             boolean hasValue = accept("=") || !isAtAny(",", ")");
             return new Option(name, hasValue ? parseOptionValues() : List.of(), position);
         });
+    }
+
+    static String normalizeOptionName(String name) {
+        return name.equals("analyse") ? "analyze" : name;
     }
 
     private List<String> parseOptionValues() {
