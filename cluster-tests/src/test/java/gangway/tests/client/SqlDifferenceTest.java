@@ -418,6 +418,15 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "FF7: only a whole item reads a window key", withExceptions = AssertionError.class)
+    void expressionOverAVolatileWindowKeyReadsTheKey() throws SQLException {
+        client.assertRows("""
+                SELECT count(*) FROM (
+                  SELECT random(1, 4) + 1 AS label, dense_rank() OVER (ORDER BY random(1, 4)) AS rank FROM generate_series(1, 1000)) q
+                WHERE label = rank + 1""", "1000");
+    }
+
+    @Test
     void explainAcceptsAnalyseAsAnOption() throws SQLException {
         assertThat(client.queryRows("EXPLAIN (ANALYSE) TABLE orders").getLast()).contains("Execution Time");
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -12,9 +13,11 @@ import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Definition;
 import gangway.sql.algebra.OrderKey;
+import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Generate;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.algebra.RankFilters;
+import gangway.sql.subquery.Subquery;
 import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SortItem;
 import gangway.sql.syntax.SqlExpression;
@@ -38,7 +41,7 @@ final class SelectAnalyzer {
     private final ExpressionAnalyzer expressions;
     private final NodeBuilder builder;
     private final IdentityHashMap<SqlExpression, Expression> itemValues = new IdentityHashMap<>();
-    /** The keys of {@code DISTINCT ON}, which the result must not evaluate again. */
+    /** The volatile window keys and the keys of {@code DISTINCT ON}, which the result must not evaluate again. */
     private final Map<Expression, Expression> computedColumns = new HashMap<>();
 
     private SelectAnalyzer(
@@ -110,7 +113,9 @@ final class SelectAnalyzer {
                 builder.addFilter(having);
             }
         }
-        new WindowBuilder(builder, inputOrder).addWindows(scope.calls().windows);
+        Map<Expression, Expression> windowKeyColumns =
+                computeWindowKeys(QueryNodes.concatenate(knownValues, distinctOn));
+        new WindowBuilder(builder, inputOrder, windowKeyColumns).addWindows(scope.calls().windows);
         if (!distinctOn.isEmpty()) {
             ordering = keepFirstRows(distinctOn, ordering, inputOrder);
         } else if (ordering.isEmpty()
@@ -122,6 +127,58 @@ final class SelectAnalyzer {
         return addProjection(selectList.fields(), ordering);
     }
 
+    /**
+     * Computes the window keys and returns their columns, if a volatile key repeats another key or one of {@code laterValues}.
+     * Otherwise returns an empty map.
+     */
+    private Map<Expression, Expression> computeWindowKeys(List<Expression> laterValues) {
+        List<Expression> keys = new ArrayList<>();
+        for (DeferredCalls.WindowOrder order : scope.calls().windows.keySet()) {
+            keys.addAll(order.partitionBy());
+            order.orderBy().forEach(key -> keys.add(key.expression()));
+        }
+        List<Expression> candidates = new ArrayList<>(laterValues);
+        Map<Expression, Expression> volatileMatches = new HashMap<>();
+        boolean hasRepetition = false;
+        for (Expression key : keys) {
+            if (callsVolatileFunction(key)) {
+                Expression match =
+                        volatileMatches.computeIfAbsent(key, _ -> context.equivalence.findEquivalent(key, candidates));
+                hasRepetition |= candidates.contains(match);
+                candidates.add(match);
+            }
+        }
+        if (!hasRepetition) {
+            return Map.of();
+        }
+        // One operator computes all keys, so that a correlated key still makes the volatile ones depend on the outer
+        // row.
+        UnaryOperator<Expression> matcher = key -> volatileMatches.getOrDefault(key, key);
+        UnaryOperator<Expression> columns =
+                builder.computeColumns(keys.stream().map(matcher).toList());
+        volatileMatches.values().forEach(match -> computedColumns.put(match, columns.apply(match)));
+        return Maps.toMap(keys, key -> columns.apply(matcher.apply(key)));
+    }
+
+    /** Returns whether {@code value}, or one of its subqueries or shared operands, calls a volatile function. */
+    private boolean callsVolatileFunction(Expression value) {
+        return FunctionRegistry.isVolatile(value)
+                || Expressions.getColumnIndexes(value).stream()
+                        .flatMap(id -> context.findUsedIds(id).stream())
+                        .anyMatch(id -> switch (context.subqueries.get(id)) {
+                            case null -> false;
+                            case Subquery.SharedValue shared ->
+                                FunctionRegistry.isVolatile(shared.definition().value());
+                            case Subquery.SingleRow row -> isVolatile(row.query());
+                            case Subquery.AnyRow any ->
+                                FunctionRegistry.isVolatile(any.test()) || isVolatile(any.query());
+                        });
+    }
+
+    private static boolean isVolatile(QueryNode query) {
+        return !QueryNodes.listNodes(query).stream().allMatch(QueryNodes::isDeterministic);
+    }
+
     /** Applies {@code DISTINCT ON}, and returns the order of the result. */
     private List<OrderKey> keepFirstRows(
             List<Expression> distinctOn, List<OrderKey> orderBy, List<OrderKey> inputOrder) {
@@ -131,8 +188,10 @@ final class SelectAnalyzer {
         if (orderBy.isEmpty() || !findSetReturningCalls(keys).isEmpty()) {
             addSetReturningCalls(Definition.fromMap(scope.calls().setReturningCalls));
         }
-        UnaryOperator<Expression> columns = builder.computeColumns(keys);
-        keys.forEach(key -> computedColumns.put(key, columns.apply(key)));
+        UnaryOperator<Expression> newColumns = builder.computeColumns(
+                keys.stream().filter(key -> !computedColumns.containsKey(key)).toList());
+        keys.forEach(key -> computedColumns.computeIfAbsent(key, newColumns));
+        UnaryOperator<Expression> columns = key -> requireNonNull(computedColumns.get(key));
         builder.addOperator(input -> RankFilters.keepFirstRows(
                 context.allocator,
                 input,
