@@ -237,6 +237,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FE2: subqueries that read two equal volatile views in opposite roles were one key](FE2-order-of-volatile-sources.md)
 - [FF1: a volatile operand in a correlated subquery had one value for all outer rows (open in an outer join's ON)](FF1-volatile-operand-in-a-subquery.md)
 - [FF4: `EXPLAIN (ANALYSE)` was refused](FF4-explain-analyse-option.md)
+- [FF5: independent calls of a searched CASE were taken for one shared operand](FF5-independent-calls-match-a-shared-operand.md)
 - [FF7: a volatile window key that repeats a select list item was evaluated again (partly open)](FF7-volatile-window-key.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)

@@ -149,10 +149,19 @@ final class SubqueryEquivalence {
     private Expression restoreResults(Expression value) {
         Expression operand = value instanceof ColumnReference ? operandsBySharedColumn.get(value) : null;
         if (operand != null) {
-            return restoreResults(operand);
+            return markSharedCalls(restoreResults(operand));
         }
         ColumnReference result = resultsByInlinedValue.get(value);
         return result != null ? result : Expressions.mapChildren(restoreNullIf(value), this::restoreResults);
+    }
+
+    /** Distinguishes the calls of {@code operand}, which is evaluated once, from independent calls of the same text. */
+    private static Expression markSharedCalls(Expression operand) {
+        return Expressions.rewriteBottomUp(
+                operand,
+                node -> node instanceof Expression.Call call
+                        ? new Expression.Call(call.signature() + " shared", call.arguments(), call.type())
+                        : node);
     }
 
     /** Returns the call for the {@code CASE} that {@code nullif} of a column expands to, because that of an inlined value is a call. */
