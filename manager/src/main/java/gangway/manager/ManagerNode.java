@@ -59,6 +59,10 @@ public final class ManagerNode implements AutoCloseable {
     private @Nullable ManagerReplica openReplica;
     private @Nullable Status loggedStatus;
     private boolean isStepScheduled;
+
+    /** The coordinator whose latest renewal announced a large commit. */
+    private @Nullable NodeAddress largeCommitSender;
+
     private volatile boolean isClosed;
 
     private ManagerNode(NodeConfig config) throws IOException {
@@ -106,6 +110,11 @@ public final class ManagerNode implements AutoCloseable {
             // A manager is silent while it decodes, logs or applies that commit, and so would any new leader be.
             long durationMillis = computeHeartbeatExtensionMillis(renewal.largeCommitBytes());
             applyToReplica(replica -> replica.raft().extendHeartbeatTimeout(durationMillis, getTimeMillis()));
+            largeCommitSender = sender;
+        } else if (message instanceof ManagerMessage.Renewal && sender.equals(largeCommitSender)) {
+            // The commit is complete, so no message waits behind it.
+            largeCommitSender = null;
+            applyToReplica(replica -> replica.raft().resumeTransfers());
         }
         applyToReplica(replica -> replica.controller().onMessage(sender, message));
         scheduleStep();

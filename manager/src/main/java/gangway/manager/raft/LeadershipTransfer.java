@@ -33,6 +33,7 @@ final class LeadershipTransfer {
     private long nextReportMillis = Long.MIN_VALUE;
     private long cooldownEndMillis = Long.MIN_VALUE;
     private long nextTransferMillis = Long.MIN_VALUE;
+    private long postponedUntilMillis = Long.MIN_VALUE;
     private int successor = HardState.NO_MEMBER;
     private int transferTerm;
     private long deadlineMillis;
@@ -51,7 +52,11 @@ final class LeadershipTransfer {
 
     /** Starts no transfer before {@code timeMillis}. */
     void postponeUntil(long timeMillis) {
-        nextTransferMillis = Math.max(nextTransferMillis, timeMillis);
+        postponedUntilMillis = Math.max(postponedUntilMillis, timeMillis);
+    }
+
+    void endPostponement() {
+        postponedUntilMillis = Long.MIN_VALUE;
     }
 
     /** Returns the follower to which this member is handing over, or {@link HardState#NO_MEMBER}. */
@@ -78,7 +83,9 @@ final class LeadershipTransfer {
                 ? priority < RaftReplica.MIN_SERVING_PRIORITY && report.priority() >= RaftReplica.MIN_SERVING_PRIORITY
                 : report.priority() > priority;
         higherPriorityIntervals[follower] = isPreferred ? new Interval(startMillis, nowMillis) : null;
-        if (isPreferred && nowMillis - startMillis >= PERSISTENCE_MILLIS && nowMillis >= nextTransferMillis) {
+        if (isPreferred
+                && nowMillis - startMillis >= PERSISTENCE_MILLIS
+                && nowMillis >= Math.max(nextTransferMillis, postponedUntilMillis)) {
             successor = follower;
             transferTerm = report.term();
             deadlineMillis = nowMillis + TIMEOUT_MILLIS;

@@ -196,6 +196,11 @@ public final class RaftReplica {
         }
     }
 
+    /** Permits the transfers of leadership that {@link #extendHeartbeatTimeout} has postponed. */
+    public void resumeTransfers() {
+        transfer.endPostponement();
+    }
+
     /** For the next {@code durationMillis}, tolerates that much more silence of other members, unless a connection is lost. */
     public void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
         // Renewals and heartbeats can wait behind a large commit, which lowers only the leader's priority.

@@ -75,6 +75,19 @@ final class LeadershipTransferTest {
     }
 
     @Test
+    void resumesTransfersBeforeTheHeartbeatExtensionEnds() {
+        startGroup(3);
+        group.extendHeartbeatTimeouts(20_000);
+        leader.replica.setPriority(0);
+        group.runFor(2_000);
+        assertThat(countElections()).isZero();
+
+        leader.replica.resumeTransfers();
+        group.runFor(1_000);
+        assertThat(getLeader()).isIn(followers);
+    }
+
+    @Test
     void limitsTransfersWhenEveryLeaderLosesItsPriority() {
         startGroup(3);
         for (long timeMillis = 0; timeMillis < LeadershipTransfer.COOLDOWN_MILLIS; timeMillis += 100) {
