@@ -239,6 +239,8 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FF4: `EXPLAIN (ANALYSE)` was refused](FF4-explain-analyse-option.md)
 - [FF5: independent calls of a searched CASE were taken for one shared operand](FF5-independent-calls-match-a-shared-operand.md)
 - [FF7: a volatile window key that repeats a select list item was evaluated again (partly open)](FF7-volatile-window-key.md)
+- [FG1: steady large commits postponed the transfer of leadership without limit](FG1-large-commits-postpone-transfer.md)
+- [FG2: an administrator's definitions can fill a manager's heap (open)](FG2-catalog-fills-a-managers-heap.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
