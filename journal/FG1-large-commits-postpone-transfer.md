@@ -17,9 +17,12 @@ Each commit postponed a transfer by 7.5 s, although it was complete after 0.5 s.
 
 The postponement ends with the first renewal in which that coordinator announces no commit. The transfer then took 3.5 s, and no read failed.
 
+That alone made `LargeCommitElectionTest` fail on overloaded cores: a transfer began 57 ms after that renewal, before the leader had heard its
+workers again. A follower's priority must now be higher for a second after the renewal.
+
 ## Test
 
-`LeadershipTransferTest.resumesTransfersBeforeTheHeartbeatExtensionEnds` failed while `resumeTransfers` did nothing. No test in CI covers its call
+`LeadershipTransferTest.resumesTransfersBeforeTheHeartbeatExtensionEnds` failed while `resumeTransfers` did nothing, and without that second. No test in CI covers its call
 in `ManagerNode`.
 
 ## Cost

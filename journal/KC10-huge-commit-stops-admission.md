@@ -62,8 +62,9 @@ Leases were not extended, because that would weaken P4.
 
 A coordinator that needs 6 s to decode the event, or 6 s to apply it, still loses its lease. A leader's step of 10 s still causes an election.
 
-After [FG1](FG1-large-commits-postpone-transfer.md)'s fix, on two cores that also ran a part of CI, 11 of 12 runs passed beside two busy loops, and 23 of 24 beside three.
-The first failure was an election whose logs were not kept. The second was a lease that expired 6.1 s after the last renewal.
+After [FG1](FG1-large-commits-postpone-transfer.md)'s fix, on two cores that also ran a part of CI, 11 of 12 runs passed beside two busy loops, and 22 of 24 beside three.
+The first failure was a new leader, and its logs were not kept. The second was a lease that expired 6.1 s after the last renewal. The third was a
+transfer that FG1's first fix permitted.
 
 ## Test
 

@@ -1,6 +1,7 @@
 package gangway.manager.raft;
 
 import gangway.manager.raft.PeerMessage.PriorityReport;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,10 @@ final class LeadershipTransfer {
         postponedUntilMillis = Math.max(postponedUntilMillis, timeMillis);
     }
 
+    /** Restarts the comparisons too, because the leader may have yet to read the heartbeats that waited behind the commit. */
     void endPostponement() {
         postponedUntilMillis = Long.MIN_VALUE;
+        Arrays.fill(higherPriorityIntervals, null);
     }
 
     /** Returns the follower to which this member is handing over, or {@link HardState#NO_MEMBER}. */

@@ -83,6 +83,8 @@ final class LeadershipTransferTest {
         assertThat(countElections()).isZero();
 
         leader.replica.resumeTransfers();
+        group.runFor(900);
+        assertThat(countElections()).isZero();
         group.runFor(1_000);
         assertThat(getLeader()).isIn(followers);
     }
