@@ -14,7 +14,7 @@ The loader refused an interval without any unit, but not one field without a uni
 
 ## Fix
 
-The loader refuses a bare number before another number with a unit, and after hours.
+The loader refuses a bare number before another number with a unit, and at the end after a unit.
 
 ## Test
 

@@ -37,7 +37,8 @@ final class FieldConverter {
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
     private static final Pattern COMMA_BETWEEN_DIGITS = Pattern.compile("\\d,\\d");
     private static final Pattern FIELD_WITHOUT_UNIT =
-            Pattern.compile("(?i)^[-+]?\\d+\\h++\\d[\\d.]*+\\h*+[a-z]|h(?:ours?|rs?)?\\h*+\\d+$");
+            Pattern.compile("(?i)^[-+]?\\d+\\h++\\d[\\d.]*+\\h*+[a-z]|[a-z]\\h*+\\d[\\d.]*+$");
+    private static final Pattern UNSIGNED_TIME_AFTER_NEGATIVE_DAYS = Pattern.compile("^-\\d+\\h++\\d+:");
     private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
     private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|(?i:[-+]?infinity)");
     private static final Pattern SUFFIXED_ISO_DATE = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d.+");
@@ -273,6 +274,10 @@ final class FieldConverter {
                         // SQL reads 7h30 as 7 hours and 30 seconds, and 1 200 h as 1 day and 200 hours.
                         if (FIELD_WITHOUT_UNIT.matcher(text).find()) {
                             throw ValueErrors.createInvalidParameter("each field of an interval needs a unit");
+                        }
+                        // The SQL standard applies the sign of -1 2:03:04 to its time too, and PostgreSQL does not.
+                        if (UNSIGNED_TIME_AFTER_NEGATIVE_DAYS.matcher(text).find()) {
+                            throw ValueErrors.createInvalidParameter("the time after negative days needs its own sign");
                         }
                         yield codec.parseValue(text);
                     }

@@ -137,7 +137,7 @@ class LoadCommandTest {
         cluster.executeSql("CREATE TABLE shifts (id int, duration interval)");
         Path file = directory.resolve("data.csv");
 
-        for (String duration : List.of("7h30", "1 200 h")) {
+        for (String duration : List.of("7h30", "1 200 h", "1 day 12")) {
             GangwayCommand.Result refusal = runLoad("shifts", Files.writeString(file, "id;duration\n1;" + duration));
             assertThat(refusal.output()).contains("each field of an interval needs a unit");
             assertThat(refusal.exitStatus()).isOne();
@@ -146,6 +146,20 @@ class LoadCommandTest {
         runLoad("shifts", file).requireSuccess();
         assertThat(cluster.queryRows("SELECT duration::text FROM shifts ORDER BY id"))
                 .containsExactly("07:30:00", "1 day 02:00:00", "1 mon 2 days", "07:30:00");
+    }
+
+    @Test
+    void refusesAnIntervalWhoseSignMayCoverItsTime() throws IOException, SQLException {
+        cluster.executeSql("CREATE TABLE delays (id int, duration interval)");
+        Path file = directory.resolve("data.csv");
+
+        GangwayCommand.Result refusal = runLoad("delays", Files.writeString(file, "id;duration\n1;-1 2:03:04"));
+        assertThat(refusal.output()).contains("the time after negative days needs its own sign");
+        assertThat(refusal.exitStatus()).isOne();
+        Files.writeString(file, "id;duration\n1;-1 -2:03:04\n2;-1 days +02:03:04\n3;-2:03:04\n4;1-2\n");
+        runLoad("delays", file).requireSuccess();
+        assertThat(cluster.queryRows("SELECT duration::text FROM delays ORDER BY id"))
+                .containsExactly("-1 days -02:03:04", "-1 days +02:03:04", "-02:03:04", "1 year 2 mons");
     }
 
     @Test
