@@ -75,6 +75,7 @@ final class CommonTables {
         List<Integer> sharedIds =
                 tables.stream().map(table -> getUsage(table).sharedId).toList();
         visibleSharedIds.addAll(sharedIds);
+        int firstSourceIndex = context.volatileSources.size();
         T result = analysis.apply(scope);
         sharedIds.forEach(visibleSharedIds::remove);
         boolean mustRepeat = false;
@@ -86,6 +87,11 @@ final class CommonTables {
             }
         }
         if (mustRepeat) {
+            // Only the first analysis of these items repeats, so the discarded one must not extend a subquery's
+            // signature.
+            context.volatileSources
+                    .subList(firstSourceIndex, context.volatileSources.size())
+                    .clear();
             return analyzeWith(tables, outerScope, analysis);
         }
         for (CommonTable table : tables.reversed()) {
