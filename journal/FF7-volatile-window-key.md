@@ -17,7 +17,8 @@ separately.
 ## Fix
 
 If a volatile window key repeats an item, a sort key, a key of `DISTINCT ON` or another window key, `SelectAnalyzer` computes the window
-keys before the first window, and each repetition reads that column. Other queries keep their plans.
+keys before the first window, and each repetition reads that column. Other queries keep their plans, and so does a subquery that could refer to
+outer columns ([FH6](FH6-window-key-in-a-correlated-subquery.md)).
 
 ## Still open
 

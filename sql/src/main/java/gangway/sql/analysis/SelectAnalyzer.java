@@ -132,6 +132,11 @@ final class SelectAnalyzer {
      * Otherwise returns an empty map.
      */
     private Map<Expression, Expression> computeWindowKeys(List<Expression> laterValues) {
+        Scope parent = scope.parent();
+        if (parent != null && parent.findScope(outer -> !outer.namespace().equals(Namespace.EMPTY)) != null) {
+            // Below the window, a key without an outer column would be evaluated once for all outer rows.
+            return Map.of();
+        }
         List<Expression> keys = new ArrayList<>();
         for (DeferredCalls.WindowOrder order : scope.calls().windows.keySet()) {
             keys.addAll(order.partitionBy());
@@ -151,8 +156,6 @@ final class SelectAnalyzer {
         if (!hasRepetition) {
             return Map.of();
         }
-        // One operator computes all keys, so that a correlated key still makes the volatile ones depend on the outer
-        // row.
         UnaryOperator<Expression> matcher = key -> volatileMatches.getOrDefault(key, key);
         UnaryOperator<Expression> columns =
                 builder.computeColumns(keys.stream().map(matcher).toList());
