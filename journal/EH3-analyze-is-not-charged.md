@@ -30,3 +30,7 @@ other tables cause no refusal.
 
 From a team's fifth open version, the first snapshot after an `ANALYZE` takes about 10 ms more per 20,000 tables. Before a refusal, that visit
 is repeated once for each such version, under the lock that all teams share. An `ANALYZE` counts toward the limit about as much as a write to its table.
+
+A backup counts as a snapshot of its administrator's team. In the independent test of this fix (FH5), ten of that team's transactions held 58 MiB
+of replaced statistics on a coordinator of 256 MiB, and `gangway backup` got the documented 53200. It had succeeded before. Another team's
+transactions do not cause that.

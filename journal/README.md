@@ -231,16 +231,21 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
 - [FC1: steady schema changes on an isolated coordinator delay its handover (open)](FC1-steady-commits-prevent-handover.md)
 - [FE1: a planned stop resets the connection of a pipelining client (open)](FE1-stop-resets-pipelining-client.md)
-- [FF2: while disks were full, a team's failing writes blocked its reads](FF2-delayed-writes-block-reads.md)
-- [FF3: the loader misread the intervals `7h30` and `1 200 h`](FF3-interval-field-without-unit.md)
-- [FF6: after a large restore, a team within its share gets 53000 for a while (open)](FF6-restored-tables-count-as-one-team.md)
 - [FE2: subqueries that read two equal volatile views in opposite roles were one key](FE2-order-of-volatile-sources.md)
 - [FF1: a volatile operand in a correlated subquery had one value for all outer rows (open in an outer join's ON)](FF1-volatile-operand-in-a-subquery.md)
+- [FF2: while disks were full, a team's failing writes blocked its reads](FF2-delayed-writes-block-reads.md)
+- [FF3: the loader misread the intervals `7h30` and `1 200 h`](FF3-interval-field-without-unit.md)
 - [FF4: `EXPLAIN (ANALYSE)` was refused](FF4-explain-analyse-option.md)
 - [FF5: independent calls of a searched CASE were taken for one shared operand](FF5-independent-calls-match-a-shared-operand.md)
+- [FF6: after a large restore, a team within its share gets 53000 for a while (open)](FF6-restored-tables-count-as-one-team.md)
 - [FF7: a volatile window key that repeats a select list item was evaluated again (partly open)](FF7-volatile-window-key.md)
 - [FG1: steady large commits postponed the transfer of leadership without limit](FG1-large-commits-postpone-transfer.md)
 - [FG2: an administrator's definitions can fill a manager's heap (open)](FG2-catalog-fills-a-managers-heap.md)
+- [FH1: a sort key with a volatile operand of IN does not match its item (open)](FH1-volatile-operand-of-in-as-a-key.md)
+- [FH2: a volatile call in a derived table of a correlated subquery is shared by outer rows (open)](FH2-volatile-call-in-a-derived-table.md)
+- [FH3: the loader misread a negative interval in the style sql_standard](FH3-negative-standard-interval.md)
+- [FH4: a key over a volatile view did not match if a WITH item was analyzed twice](FH4-sources-of-a-discarded-analysis.md)
+- [FH6: a volatile item that a window key repeats had one value for all outer rows](FH6-window-key-in-a-correlated-subquery.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

@@ -418,6 +418,26 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "FH1: each analysis gives the operand another column",
+            withExceptions = AssertionError.class)
+    void sortKeyWithAVolatileOperandOfInMatchesItsItem() throws SQLException {
+        client.assertRows("""
+                SELECT count(DISTINCT is_member) FROM (
+                  SELECT random(1, 2) IN (SELECT id FROM orders WHERE id = 1) AS is_member FROM generate_series(1, 1000)
+                  ORDER BY random(1, 2) IN (SELECT id FROM orders WHERE id = 1) LIMIT 100) q""", "1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "FH2: outer rows with equal values share the call", withExceptions = AssertionError.class)
+    void nestedLateralEvaluatesAVolatileCallForEachOuterRow() throws SQLException {
+        client.assertRows("""
+                SELECT count(DISTINCT value) FROM (SELECT n % 3 AS region FROM generate_series(1, 600) n) c, LATERAL (
+                  SELECT value FROM (SELECT id FROM orders WHERE id = 1) o
+                  LEFT JOIN LATERAL (SELECT region + random() AS value) r ON true) q""", "600");
+    }
+
+    @Test
     @ExpectedToFail(value = "FF7: only a whole item reads a window key", withExceptions = AssertionError.class)
     void expressionOverAVolatileWindowKeyReadsTheKey() throws SQLException {
         client.assertRows("""
