@@ -26,6 +26,9 @@ PostgreSQL also reads the key where it is only a part of an item, as in `random(
 these separately. A fix must replace subexpressions after `GroupedColumns` has replaced the group keys, and within shared operands. That
 was not attempted.
 
+Beside a set-returning call, the generated rows repeat the key, as in PostgreSQL. PostgreSQL evaluates the item for each of them if an outer query
+ignores the window's result, probably because it removes that window. Gangway does not. Omitting the fix beside such calls broke the first case.
+
 ## Test
 
 `volatile_window_keys.slt`, in which nine queries failed without the fix.

@@ -64,7 +64,8 @@ A coordinator that needs 6 s to decode the event, or 6 s to apply it, still lose
 
 After [FG1](FG1-large-commits-postpone-transfer.md)'s fix, on two cores that also ran a part of CI, 11 of 12 runs passed beside two busy loops, and 22 of 24 beside three.
 The first failure was a new leader, and its logs were not kept. The second was a lease that expired 6.1 s after the last renewal. The third was a
-transfer that FG1's first fix permitted.
+transfer that FG1's first fix permitted. With its second fix, 18 of 24 passed beside three busy loops, and all six failures were expired leases. They
+were in runs that took over 48 s; in `bin/test` on 32 busy cores the test takes 14 to 25 s.
 
 ## Test
 

@@ -246,6 +246,7 @@ One file per bug, by its id. The README lists the [open ones](../README.md#known
 - [FH3: the loader misread a negative interval in the style sql_standard](FH3-negative-standard-interval.md)
 - [FH4: a key over a volatile view did not match if a WITH item was analyzed twice](FH4-sources-of-a-discarded-analysis.md)
 - [FH6: a volatile item that a window key repeats had one value for all outer rows](FH6-window-key-in-a-correlated-subquery.md)
+- [FH7: a set-returning item that is a part of a group key gets 42803 (open)](FH7-set-returning-item-in-a-key.md)
 - [EE2: an idle snapshot gave short writers of different rows 40001](EE2-reduction-discards-needed-commits.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)

@@ -438,6 +438,17 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail("FH7: the query gets 42803")
+    void setReturningItemMayBeAPartOfAGroupKey() throws SQLException {
+        client.assertRows(
+                "SELECT generate_series(1, 2) FROM orders WHERE id = 1 GROUP BY id + generate_series(1, 2) ORDER BY 1",
+                "1",
+                "1",
+                "2",
+                "2");
+    }
+
+    @Test
     @ExpectedToFail(value = "FF7: only a whole item reads a window key", withExceptions = AssertionError.class)
     void expressionOverAVolatileWindowKeyReadsTheKey() throws SQLException {
         client.assertRows("""
