@@ -142,7 +142,9 @@ final class ColumnRedefinition {
     }
 
     private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
-        if (table.getDistributionColumnIndexes().contains(columnIndex)) {
+        if (table.distribution()
+                .listShardColumnIds()
+                .contains(table.columns().get(columnIndex).id())) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "dropping or converting the distribution column \"%s\" is not supported"

@@ -3,12 +3,12 @@ package gangway.engine.operator;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.KeyHasher;
+import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ShardRule;
 import java.util.Arrays;
@@ -17,6 +17,7 @@ import java.util.Arrays;
 public final class AssignShardOperator extends StreamingOperator {
     private final ShardRule rule;
     private final KeyHasher hasher;
+    private final KeyHasher spreadHasher;
     private long[] shards = {};
     private int runIndex;
     private long runRowCount;
@@ -26,6 +27,9 @@ public final class AssignShardOperator extends StreamingOperator {
         rule = node.rule();
         int[] keyColumns = rule instanceof ShardRule.ByKey byKey ? Ints.toArray(byKey.keyColumns()) : new int[0];
         hasher = new KeyHasher(node.input().getOutputTypes(), keyColumns);
+        spreadHasher = new KeyHasher(
+                node.input().getOutputTypes(),
+                rule instanceof ShardRule.ByKey byKey ? new int[] {byKey.spreadColumn()} : new int[0]);
     }
 
     @Override
@@ -35,8 +39,10 @@ public final class AssignShardOperator extends StreamingOperator {
         switch (rule) {
             case ShardRule.ByKey byKey -> {
                 long[] hashes = hasher.hashKeys(batch);
+                HotKeyMap hotKeys = byKey.hotKeys();
+                long[] spreadHashes = hotKeys.isEmpty() ? hashes : spreadHasher.hashKeys(batch);
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    shards[rowIndex] = KeyHash.getPartition(hashes[rowIndex], byKey.shardCount());
+                    shards[rowIndex] = hotKeys.getShard(hashes[rowIndex], spreadHashes[rowIndex], byKey.shardCount());
                 }
             }
             case ShardRule.RoundRobin roundRobin -> {

@@ -1,11 +1,32 @@
 package gangway.plan.node;
 
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.HotKeyMap;
+import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 
 /** How {@code AssignShard} chooses the shard of a row. */
 public sealed interface ShardRule {
-    /** By the hash of {@code keyColumns}, exactly as {@code Partitioning.Hash} chooses a partition. */
-    record ByKey(List<Integer> keyColumns, int shardCount) implements ShardRule {}
+    /**
+     * By {@link HotKeyMap#getShard}. Except for hot keys, that is the partition that {@code Partitioning.Hash} chooses.
+     *
+     * @param spreadColumn ignored without hot keys
+     */
+    record ByKey(List<Integer> keyColumns, int shardCount, int spreadColumn, HotKeyMap hotKeys) implements ShardRule {
+        public ByKey(List<Integer> keyColumns, int shardCount) {
+            this(keyColumns, shardCount, keyColumns.getFirst(), HotKeyMap.EMPTY);
+        }
+
+        /** Returns the rule of a hashed table, for rows that start with all of its columns. */
+        public static ByKey fromTable(TableDefinition table) {
+            Distribution layout = table.distribution();
+            return new ByKey(
+                    table.getDistributionColumnIndexes(),
+                    layout.shardCount(),
+                    table.getColumnIndex(layout.listShardColumnIds().getLast()),
+                    layout.getHotKeys());
+        }
+    }
 
     /**
      * Each driver assigns whole batches to one of {@code shards}, starting with the first, and moves on cyclically

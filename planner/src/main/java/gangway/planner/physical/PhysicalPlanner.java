@@ -95,10 +95,9 @@ public final class PhysicalPlanner {
                 input.columns().subList(rowIdSize, input.columns().size());
         boolean keepsShards = write.operation() == TableWrite.Operation.DELETE
                 || (write.operation() == TableWrite.Operation.UPDATE
-                        && table.getDistributionColumnIndexes().stream()
-                                .allMatch(index -> context.isUnmodified(
-                                        newValues.get(index),
-                                        table.columns().get(index).id())));
+                        && table.distribution().listShardColumnIds().stream()
+                                .allMatch(columnId ->
+                                        context.isUnmodified(newValues.get(table.getColumnIndex(columnId)), columnId)));
 
         Subplan rows = write.mayRepeatRows() ? keepOneRowPerId(input, rowIdSize) : input;
         List<ColumnReference> columns = new ArrayList<>(input.columns());

@@ -157,12 +157,13 @@ final class SourcePlanner {
         }
         List<Integer> columnIds =
                 scan.template().columns().stream().map(ScanColumn::id).toList();
-        List<ColumnReference> keys =
-                table.distribution() instanceof Distribution.Hashed hashed && columnIds.containsAll(hashed.columnIds())
-                        ? hashed.columnIds().stream()
-                                .map(columnId -> columns.get(columnIds.indexOf(columnId)))
-                                .toList()
-                        : List.of();
+        List<ColumnReference> keys = table.distribution() instanceof Distribution.Hashed hashed
+                        && hashed.getHotKeys().isEmpty()
+                        && columnIds.containsAll(hashed.columnIds())
+                ? hashed.columnIds().stream()
+                        .map(columnId -> columns.get(columnIds.indexOf(columnId)))
+                        .toList()
+                : List.of();
         int scheme =
                 assumesColocation ? table.getShardCount() : -1 - scan.template().scanId();
         long shardCount = scan.shards().stream()

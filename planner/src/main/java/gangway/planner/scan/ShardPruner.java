@@ -6,8 +6,10 @@ import gangway.columnar.KeyHash;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.ColumnDomain;
+import gangway.plan.node.ShardRule;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -45,29 +47,48 @@ public final class ShardPruner {
                     index -> KeyHash.combineHashes(
                             prefixHashes[index / columnHashes.length], columnHashes[index % columnHashes.length]));
         }
+        HotKeyMap hotKeys = hashed.getHotKeys();
+        long[] spreadHashes =
+                hotKeys.isEmpty() ? null : findValueHashes(hashed.spread().columnId(), domains);
         BitSet shards = new BitSet();
         for (long keyHash : keyHashes) {
-            shards.set(KeyHash.getPartition(keyHash, hashed.shardCount()));
+            List<Integer> keyShards = hotKeys.listShards(keyHash, hashed.shardCount());
+            if (spreadHashes == null || keyShards.size() == 1) {
+                keyShards.forEach(shards::set);
+            } else {
+                Arrays.stream(spreadHashes)
+                        .forEach(spreadHash -> shards.set(hotKeys.getShard(keyHash, spreadHash, hashed.shardCount())));
+            }
         }
         return shards;
     }
 
-    /** Returns the shards of a hashed table to which the complete rows in {@code batches} belong. */
+    /** Returns the shards to which the complete rows in {@code batches} belong, or none unless the table is hashed. */
     public static BitSet findShardsOfRows(TableDefinition table, List<Batch> batches) {
-        List<Integer> keyColumns = table.getDistributionColumnIndexes();
-        List<DataType> types = table.getColumnTypes();
         BitSet shards = new BitSet();
+        if (!(table.distribution() instanceof Distribution.Hashed)) {
+            return shards;
+        }
+        ShardRule.ByKey rule = ShardRule.ByKey.fromTable(table);
+        List<Integer> spreadColumns = List.of(rule.spreadColumn());
+        List<DataType> types = table.getColumnTypes();
         for (Batch batch : batches) {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                long keyHash = 0;
-                for (int column : keyColumns) {
-                    Object value = Values.getValue(types.get(column), batch.getColumn(column), rowIndex);
-                    keyHash = KeyHash.combineHashes(keyHash, KeyHash.hashValue(value));
-                }
-                shards.set(KeyHash.getPartition(keyHash, table.getShardCount()));
+                long keyHash = hashRow(types, batch, rule.keyColumns(), rowIndex);
+                long spreadHash = rule.hotKeys().isEmpty() ? 0 : hashRow(types, batch, spreadColumns, rowIndex);
+                shards.set(rule.hotKeys().getShard(keyHash, spreadHash, rule.shardCount()));
             }
         }
         return shards;
+    }
+
+    private static long hashRow(List<DataType> types, Batch batch, List<Integer> columns, int rowIndex) {
+        long hash = 0;
+        for (int column : columns) {
+            Object value = Values.getValue(types.get(column), batch.getColumn(column), rowIndex);
+            hash = KeyHash.combineHashes(hash, KeyHash.hashValue(value));
+        }
+        return hash;
     }
 
     private static long @Nullable [] findValueHashes(int columnId, List<ColumnDomain> domains) {

@@ -56,8 +56,7 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
         plan.scans().stream().filter(scan -> scan.template().readsRowId()).forEach(scan -> shards.or(scan.shards()));
         if (!write.keepsShards() && table.distribution() instanceof Distribution.Hashed) {
             shards.or(insertedShards);
-            rows = new AssignShard(
-                    rows, new ShardRule.ByKey(table.getDistributionColumnIndexes(), table.getShardCount()));
+            rows = new AssignShard(rows, ShardRule.ByKey.fromTable(table));
         } else if (!write.keepsShards()) {
             ShardRule.RoundRobin rule = createRoundRobin(table, plan, layout);
             rule.shards().forEach(shards::set);
