@@ -41,6 +41,9 @@ public final class SendWindow {
         Future<?> scheduleOnce(Duration delay, Runnable task);
 
         long readClockNanos();
+
+        /** See {@link PacketLossMonitor}. The window calls it under its lock. */
+        boolean hasRecentLoss();
     }
 
     /** The messages of one query. */
@@ -105,6 +108,8 @@ public final class SendWindow {
     }
 
     public static SendWindow create(RpcEndpoint endpoint, NodeTimer timer, int coreCount) {
+        PacketLossMonitor losses =
+                new PacketLossMonitor(PacketLossMonitor.SegmentCounts::readFromKernel, System.nanoTime());
         return new SendWindow(
                 new Environment() {
                     @Override
@@ -120,6 +125,11 @@ public final class SendWindow {
                     @Override
                     public long readClockNanos() {
                         return System.nanoTime();
+                    }
+
+                    @Override
+                    public boolean hasRecentLoss() {
+                        return losses.hasRecentLoss(System.nanoTime());
                     }
                 },
                 coreCount);
@@ -191,7 +201,11 @@ public final class SendWindow {
     private void finishTransmission(Transmission transmission, long delayNanos, boolean hasArrived) {
         transmission.isAcknowledged = true;
         if (hasArrived) {
-            size.recordDelay(transmission.message.peer(), delayNanos, 2 * inFlightBytes >= size.getByteCount());
+            size.recordDelay(
+                    transmission.message.peer(),
+                    delayNanos,
+                    2 * inFlightBytes >= size.getByteCount(),
+                    environment.hasRecentLoss());
         }
         if (transmission.isOverdue) {
             overduePeers.remove(transmission.message.peer());

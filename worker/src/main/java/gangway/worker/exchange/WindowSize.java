@@ -9,8 +9,8 @@ import java.util.Set;
 
 /**
  * Adapts the size of a {@link SendWindow}, so that half of its messages arrive within a target delay. The window then holds
- * what the worker's share of the network carries in that time, whatever the link's rate and however many workers share it. Not
- * thread-safe.
+ * what the worker's share of the network carries in that time, whatever the link's rate and however many workers share it. While
+ * the host loses no packets, the window only grows. Not thread-safe.
  */
 final class WindowSize {
     /** The delay that a message may have beyond the shortest to its peer. */
@@ -52,12 +52,17 @@ final class WindowSize {
                 Math.clamp(TIMEOUT_TO_DELAY_RATIO * meanDelayNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
     }
 
-    /** {@code wasLimiting} tells whether the window was in use, since an idle one shows nothing about a larger one. */
-    void recordDelay(NodeAddress peer, long delayNanos, boolean wasLimiting) {
+    /**
+     * Adapts the size to one acknowledgement.
+     *
+     * @param wasLimiting whether the window was in use, since an idle one shows nothing about a larger one
+     * @param hasRecentLoss whether the host loses packets. Otherwise a delay is a wait for a core, or a queue that does no harm.
+     */
+    void recordDelay(NodeAddress peer, long delayNanos, boolean wasLimiting, boolean hasRecentLoss) {
         meanDelayNanos += (Math.min(delayNanos, MAX_TIMEOUT_NANOS) - meanDelayNanos) / 16;
         long baseDelayNanos = baseDelayNanosByPeer.merge(
                 peer, delayNanos, (base, delay) -> Math.min(base + BASE_DELAY_DRIFT_NANOS, delay));
-        if (delayNanos - baseDelayNanos > TARGET_DELAY.toNanos()) {
+        if (hasRecentLoss && delayNanos - baseDelayNanos > TARGET_DELAY.toNanos()) {
             congestedHosts.add(peer.host());
             byteCount = Math.max(MIN_BYTES, byteCount - byteCount / 16);
             return;

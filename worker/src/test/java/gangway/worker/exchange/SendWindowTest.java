@@ -30,6 +30,7 @@ class SendWindowTest implements SendWindow.Environment {
     private final List<Runnable> timeouts = new ArrayList<>();
     private final List<String> sentLabels = new ArrayList<>();
     private long nowNanos;
+    private boolean hasRecentLoss = true;
 
     @Override
     public CompletableFuture<?> requestAcknowledgement(NodeAddress peer) {
@@ -48,6 +49,27 @@ class SendWindowTest implements SendWindow.Environment {
     @Override
     public long readClockNanos() {
         return nowNanos;
+    }
+
+    @Override
+    public boolean hasRecentLoss() {
+        return hasRecentLoss;
+    }
+
+    @Test
+    void growsDespiteLateAcknowledgementsWithoutPacketLoss() {
+        hasRecentLoss = false;
+        scheduleMessages(openFlow("finance", 1, 1), PEER, 10_000, "page");
+        acknowledgeMessages(1);
+        for (int count = 0; count < 200; count++) {
+            nowNanos += WindowSize.TARGET_DELAY.toNanos();
+            acknowledgeMessages(1);
+        }
+        sentLabels.clear();
+
+        acknowledgeMessages(8);
+
+        assertThat(sentLabels).hasSizeGreaterThan(10 * MESSAGES_PER_WINDOW);
     }
 
     @Test
@@ -182,7 +204,7 @@ class SendWindowTest implements SendWindow.Environment {
                 long delayMillis = count % 20 == 0
                         ? roundTripMillis
                         : Math.max(roundTripMillis, size.getByteCount() / bytesPerMilli);
-                size.recordDelay(PEER, Duration.ofMillis(delayMillis).toNanos(), true);
+                size.recordDelay(PEER, Duration.ofMillis(delayMillis).toNanos(), true, true);
             }
             long expectedBytes = bytesPerMilli * (roundTripMillis + WindowSize.TARGET_DELAY.toMillis());
             assertThat(size.getByteCount()).isBetween(expectedBytes * 4 / 5, expectedBytes * 6 / 5);
