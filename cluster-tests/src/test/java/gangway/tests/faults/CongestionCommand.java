@@ -15,6 +15,8 @@ import gangway.tests.faults.injector.ShapedHosts.HostFault;
 import gangway.tests.faults.injector.ShapedHosts.LinkCounters;
 import gangway.tests.faults.workload.ShuffleClose;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Option;
                 "Runs shuffles on saturated links, alternately without and with a fault of one host. Needs --isolated.")
 final class CongestionCommand implements Callable<Integer> {
     private static final double MAX_RATIO = 1.5;
+    private static final double MAX_P99_RATIO_OF_SLOWDOWN = 1.3;
 
     /** They keep the use of cores and memory low, so that the links are the limit. See also {@link LocalRun}. */
     private static final List<String> JVM_OPTIONS = List.of(
@@ -104,18 +107,22 @@ final class CongestionCommand implements Callable<Integer> {
     private boolean compareCloses(HostFault fault, int hostIndex, ShuffleClose close, ShapedHosts hosts)
             throws Exception {
         Measurement baseline = measureClose("no fault", close, hosts, List.of());
-        FutureTask<Void> injection = new FutureTask<>(() -> {
+        FutureTask<Instant> injection = new FutureTask<>(() -> {
             Thread.sleep(Math.round(1000 * baseline.seconds() / 4));
             hosts.startFault(fault, hostIndex);
-            return null;
+            return Instant.now();
         });
         Thread.startVirtualThread(injection);
         Measurement faulty = measureClose(
-                fault.toString(),
-                close,
-                hosts,
-                fault == HostFault.PARTLY_CONNECTED ? List.of() : hosts.listWorkers(hostIndex));
-        injection.get();
+                fault.toString(), close, hosts, fault.stopsHeartbeats() ? hosts.listWorkers(hostIndex) : List.of());
+        List<Duration> failureDelays = hosts.listAttemptFailures(injection.get());
+        if (!failureDelays.isEmpty()) {
+            System.out.printf(
+                    "  the first, median and last attempt failed %s, %s and %s ms after the fault%n",
+                    failureDelays.getFirst().toMillis(),
+                    failureDelays.get(failureDelays.size() / 2).toMillis(),
+                    failureDelays.getLast().toMillis());
+        }
         hosts.endFault(fault, hostIndex);
         double timeRatio = faulty.seconds() / baseline.seconds();
         double p99Ratio = faulty.p99Seconds() / baseline.p99Seconds();
@@ -123,7 +130,8 @@ final class CongestionCommand implements Callable<Integer> {
         boolean hasPassed = baseline.isCorrect()
                 && baseline.retryCount() == 0
                 && faulty.isCorrect()
-                && Math.max(timeRatio, p99Ratio) <= MAX_RATIO;
+                && timeRatio <= MAX_RATIO
+                && p99Ratio <= (fault.isSlowdown() ? MAX_P99_RATIO_OF_SLOWDOWN : MAX_RATIO);
         System.out.printf(
                 "%s %s: %.2f times the time, %.2f times the p99%n",
                 fault, hasPassed ? "passed" : "FAILED", timeRatio, p99Ratio);
@@ -134,6 +142,7 @@ final class CongestionCommand implements Callable<Integer> {
             throws Exception {
         LinkCounters initialCounters = hosts.readCounters();
         Multiset<String> earlierVerdicts = HashMultiset.create(hosts.listDeathVerdicts());
+        int earlierSlowVerdictCount = hosts.listSlowVerdicts().size();
         Stopwatch stopwatch = Stopwatch.createStarted();
         ShuffleClose.Outcome outcome = close.runClose();
         LinkCounters counters = hosts.readCounters().subtractCounters(initialCounters);
@@ -158,7 +167,7 @@ final class CongestionCommand implements Callable<Integer> {
                 failures.isEmpty() && outcome.wrongAnswers().isEmpty() && falseVerdicts.isEmpty());
         System.out.printf(
                 "  %s: %.1f s; p50/p99 of shuffles %s, counts %s, writes %s; %s failed, %s wrong, %s retries,"
-                        + " %s healthy workers marked dead; %s MB, links %.0f%% busy (max %.0f%%), %s packets dropped, %s sent%n",
+                        + " %s healthy workers marked dead, %s found slow; %s MB, links %.0f%% busy (max %.0f%%), %s packets dropped, %s sent%n",
                 label,
                 measurement.seconds(),
                 formatLatencies(outcome.shuffles()),
@@ -168,6 +177,7 @@ final class CongestionCommand implements Callable<Integer> {
                 outcome.wrongAnswers().size(),
                 outcome.retryCount(),
                 falseVerdicts.size(),
+                hosts.listSlowVerdicts().size() - earlierSlowVerdictCount,
                 linkBytes.getSum() / 2_000_000,
                 100 * linkBytes.getAverage() / capacityBytes,
                 100 * linkBytes.getMax() / capacityBytes,

@@ -95,6 +95,10 @@ public final class NodeProcess {
         return dataDirectory.resolve("log").toFile().length() >> 10;
     }
 
+    long getProcessId() {
+        return process.pid();
+    }
+
     boolean isAlive() {
         return process.isAlive();
     }
