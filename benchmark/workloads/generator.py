@@ -26,7 +26,7 @@ START_INTERVAL_MS = 1000
 NARROW_WIDTH = 4
 MINIMUM_FACT_SHARDS = 16
 MAXIMUM_SCALE = 400  # Keeps row_index * 2654435761 inside a signed 64-bit integer.
-ROWS_PER_PART = 10_000_000
+COPY_OPTIONS = {"parquet": "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1", "csv": "FORMAT csv, HEADER false"}
 MAXIMUM_WRITER_THREADS = 16
 
 
@@ -129,11 +129,9 @@ def format_create_table(table: Table) -> str:
     return f"CREATE TABLE {table.name} (\n{definitions}\n) {distribution};\n"
 
 
-def write_part(table: Table, part_index: int, path: Path) -> None:
-    """Write at most ROWS_PER_PART rows of `table`, starting at part_index * ROWS_PER_PART."""
-    first_row = part_index * ROWS_PER_PART
-    end_row = min(table.row_count, first_row + ROWS_PER_PART)
-    query = f"SELECT range AS row_index FROM range({first_row}, {end_row})"
+def write_part(table: Table, row_indexes: range, path: Path) -> None:
+    """The suffix of `path` selects the format."""
+    query = f"SELECT range AS row_index FROM range({row_indexes.start}, {row_indexes.stop})"
     for column in table.columns:
         value = f"CAST({column.expression} AS {column.sql_type})"
         query = f"SELECT *, {value} AS {column.name} FROM ({query})"
@@ -143,26 +141,28 @@ def write_part(table: Table, part_index: int, path: Path) -> None:
         for macro in ExpressionFactory.MACROS:
             connection.execute(macro)
         connection.execute(
-            f"COPY (SELECT * EXCLUDE (row_index) FROM ({query})) TO '{quoted_path}'"
-            " (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1)"
+            f"COPY (SELECT * EXCLUDE (row_index) FROM ({query})) TO '{quoted_path}' ({COPY_OPTIONS[path.suffix[1:]]})"
         )
 
 
-def write_data(tables: Sequence[Table], data_directory: Path) -> None:
-    """Write one file per table, or a directory of parts if row_count exceeds ROWS_PER_PART."""
+def write_data(tables: Sequence[Table], data_directory: Path, arguments: argparse.Namespace) -> None:
+    """Write this host's share of the files: one per table, or a directory of parts above --rows-per-part."""
+    parts: list[tuple[Table, range, Path]] = []
+    for table in tables:
+        file_path = data_directory / f"{table.name}.{arguments.format}"
+        part_directory = data_directory / table.name
+        # A previous run at another scale may have used the other layout.
+        file_path.unlink(missing_ok=True)
+        shutil.rmtree(part_directory, ignore_errors=True)
+        first_rows = range(0, table.row_count, arguments.rows_per_part)
+        for part_index, first_row in enumerate(first_rows):
+            path = part_directory / f"part-{part_index:04d}.{arguments.format}" if len(first_rows) > 1 else file_path
+            parts.append((table, range(first_row, min(table.row_count, first_row + arguments.rows_per_part)), path))
     with ThreadPoolExecutor(min(MAXIMUM_WRITER_THREADS, os.cpu_count() or 1)) as executor:
         futures = []
-        for table in tables:
-            file_path = data_directory / f"{table.name}.parquet"
-            part_directory = data_directory / table.name
-            # A previous run at another scale may have used the other layout.
-            file_path.unlink(missing_ok=True)
-            shutil.rmtree(part_directory, ignore_errors=True)
-            part_count = math.ceil(table.row_count / ROWS_PER_PART)
-            for part_index in range(part_count):
-                path = part_directory / f"part-{part_index:04d}.parquet" if part_count > 1 else file_path
-                path.parent.mkdir(parents=True, exist_ok=True)
-                futures.append(executor.submit(write_part, table, part_index, path))
+        for table, row_indexes, path in parts[arguments.host_index :: arguments.host_count]:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            futures.append(executor.submit(write_part, table, row_indexes, path))
         for future in futures:
             future.result()
 
@@ -204,8 +204,14 @@ def parse_arguments() -> argparse.Namespace:
         "--hot-key-share", type=float, default=0, help="further share of the fact rows for the most frequent key"
     )
     parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--format", choices=COPY_OPTIONS, default="parquet", help="default: parquet")
+    parser.add_argument("--rows-per-part", type=int, default=10_000_000, help="default: 10000000")
+    parser.add_argument("--host-count", type=int, default=1, help="hosts that each write a share of the data files")
+    parser.add_argument("--host-index", type=int, default=0, help="this host's share, from 0")
     arguments = parser.parse_args()
-    for name in ("workers", "clients", "queries_per_client"):
+    if not 0 <= arguments.host_index < arguments.host_count:
+        parser.error(f"--host-index must be in [0, {arguments.host_count}), got {arguments.host_index}")
+    for name in ("workers", "clients", "queries_per_client", "rows_per_part"):
         value = getattr(arguments, name)
         if value < 1:
             parser.error(f"--{name.replace('_', '-')} must be at least 1, got {value}")
@@ -263,7 +269,7 @@ def write_workload(
     output_directory.mkdir(parents=True, exist_ok=True)
     tables = define_tables(arguments.scale, arguments.workers, arguments.seed, arguments.hot_key_share)
     (output_directory / "schema.sql").write_text("\n".join(map(format_create_table, tables)), encoding="utf-8")
-    write_data(tables, output_directory / "data")
+    write_data(tables, output_directory / "data", arguments)
     trace_seed = arguments.seed if arguments.trace_seed is None else arguments.trace_seed
     for name, seed in (("trace", trace_seed), ("warm-up", trace_seed + 1)):
         write_trace(output_directory / f"{name}.jsonl", templates, create_literals, seed, arguments)

@@ -25,6 +25,7 @@ import gangway.worker.scheduler.CpuScheduler;
 import gangway.worker.task.DimensionCache;
 import gangway.worker.task.MemoryPool;
 import gangway.worker.task.TaskServices;
+import gangway.worker.task.WorkerActivity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -58,6 +59,7 @@ public final class WorkerNode implements AutoCloseable {
     private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
+    private final WorkerActivity activity = new WorkerActivity(System::nanoTime);
 
     private WorkerNode(NodeConfig config, WorkerOptions options, CpuScheduler scheduler, Consumer<String> onFatalError)
             throws IOException {
@@ -100,6 +102,7 @@ public final class WorkerNode implements AutoCloseable {
         SendWindow sendWindow = SendWindow.create(endpoint, timer, options.coreCount());
         TaskServices services = new TaskServices(
                 scheduler,
+                activity,
                 memoryPool,
                 new DimensionCache(cacheBytes),
                 spoolSpace,
@@ -151,6 +154,7 @@ public final class WorkerNode implements AutoCloseable {
                 () -> scheduler.onTick(/* isMemoryScarce= */ node.memoryPool.isHalfFull()));
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
         node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
+        node.timer.schedulePeriodic(WorkerActivity.LOG_INTERVAL, node.activity::logTotals);
         node.positionTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS / 4), node.storePosition);
         return node;

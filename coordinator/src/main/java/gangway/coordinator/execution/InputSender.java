@@ -45,7 +45,7 @@ final class InputSender implements Waiter {
     }
 
     @Override
-    public void suspend() {
+    public void suspend(Reason reason) {
         wakeUps.acquireUninterruptibly();
     }
 

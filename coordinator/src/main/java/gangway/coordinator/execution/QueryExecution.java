@@ -257,8 +257,10 @@ final class QueryExecution {
             spool.close();
         }
         switch (action) {
-            case RetryPolicy.Succeed() ->
+            case RetryPolicy.Succeed() -> {
+                TicketLog.logStages(grant, ended.statistics());
                 publishSuccess(grant, unconfirmedWorkers, spool, ended.statistics(), ended.write());
+            }
             case RetryPolicy.Fail(SqlError error) ->
                 releaseGrant(grant, unconfirmedWorkers, ended.statistics(), new Outcome.Failed(error));
             case RetryPolicy.Requeue(FailureCause cause) ->

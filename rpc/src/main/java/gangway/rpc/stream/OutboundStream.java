@@ -64,7 +64,7 @@ public final class OutboundStream {
     public void addPage(byte[] page, int rowCount, Waiter waiter) {
         NextStep step;
         while ((step = tryAddPage(page, rowCount, waiter)) == NextStep.WAIT_AND_REPEAT) {
-            waiter.suspend();
+            waiter.suspend(getWaitReason());
         }
         if (step != NextStep.CONTINUE) {
             scheduleMessage();
@@ -88,7 +88,7 @@ public final class OutboundStream {
     /** Waits until no message waits for its turn. After {@link #finish}, the stream is then closed. */
     public void awaitScheduledMessage(Waiter waiter) {
         while (addWaiterIfScheduled(waiter)) {
-            waiter.suspend();
+            waiter.suspend(Waiter.Reason.LINK);
         }
     }
 
@@ -106,6 +106,10 @@ public final class OutboundStream {
 
     public synchronized long getSentBytes() {
         return sentBytes;
+    }
+
+    private synchronized Waiter.Reason getWaitReason() {
+        return creditBytes <= 0 ? Waiter.Reason.CREDIT : Waiter.Reason.LINK;
     }
 
     private synchronized NextStep tryAddPage(byte[] page, int rowCount, Waiter waiter) {

@@ -61,7 +61,7 @@ class StreamTest {
         int resumeCount;
 
         @Override
-        public void suspend() {
+        public void suspend(Reason reason) {
             throw new IllegalStateException("suspended");
         }
 

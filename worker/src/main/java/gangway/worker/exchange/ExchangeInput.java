@@ -79,7 +79,7 @@ public final class ExchangeInput implements AutoCloseable {
                 }
             }
             if (next == null) {
-                waiter.suspend();
+                waiter.suspend(Waiter.Reason.INPUT);
                 continue;
             }
             byte[] page = fragments.assemblePage(consumePage(next));

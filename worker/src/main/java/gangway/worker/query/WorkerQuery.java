@@ -347,7 +347,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     @Override
     public synchronized void startDriver(TaskRunner task) {
-        DriverThread driver = new DriverThread(this, task, cpuAccount, permits, self -> runDriver(task, self));
+        DriverThread driver =
+                new DriverThread(this, task, cpuAccount, permits, services.activity(), self -> runDriver(task, self));
         drivers.add(driver);
         driver.start();
     }

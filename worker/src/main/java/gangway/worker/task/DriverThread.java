@@ -6,6 +6,7 @@ import gangway.rpc.stream.Waiter;
 import gangway.worker.scheduler.CpuAccount;
 import gangway.worker.scheduler.ScheduledThread;
 import gangway.worker.scheduler.ScheduledThread.BlockingCall;
+import gangway.worker.task.WorkerActivity.State;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ public final class DriverThread implements DriverContext, Waiter {
     private final TaskRunner task;
     private final ScheduledThread thread;
     private final ThreadPermits permits;
+    private final WorkerActivity activity;
     private long permitSliceEndNanos;
     private boolean hasReservedMemory;
     private boolean hasDetectedSpill;
@@ -39,17 +41,21 @@ public final class DriverThread implements DriverContext, Waiter {
             TaskRunner task,
             CpuAccount account,
             ThreadPermits permits,
+            WorkerActivity activity,
             Consumer<DriverThread> body) {
         this.query = query;
         this.task = task;
         this.permits = permits;
+        this.activity = activity;
         thread = account.createThread(() -> {
             acquirePermit();
             body.accept(this);
+            activity.recordTransition(State.RUNNABLE, null);
         });
     }
 
     public void start() {
+        activity.recordTransition(null, State.RUNNABLE);
         thread.start();
     }
 
@@ -108,20 +114,25 @@ public final class DriverThread implements DriverContext, Waiter {
 
     @Override
     public void sleep(long durationNanos) {
-        runBlocking(() -> TimeUnit.NANOSECONDS.sleep(durationNanos));
+        recordWait(State.SLEEP, () -> runBlocking(() -> TimeUnit.NANOSECONDS.sleep(durationNanos)));
     }
 
     @Override
     public void awaitLatch(CountDownLatch latch) {
         if (latch.getCount() > 0) {
-            awaitOtherDriver(() -> runBlocking(latch::await));
+            awaitOtherDriver(() -> recordWait(State.LATCH, () -> runBlocking(latch::await)));
         }
     }
 
     @Override
-    public void suspend() {
+    public void suspend(Reason reason) {
         query.throwIfFailed();
-        awaitOtherDriver(thread::suspend);
+        State state = switch (reason) {
+            case INPUT -> State.INPUT;
+            case CREDIT -> State.CREDIT;
+            case LINK -> State.LINK;
+        };
+        awaitOtherDriver(() -> recordWait(state, thread::suspend));
         query.throwIfFailed();
     }
 
@@ -141,6 +152,16 @@ public final class DriverThread implements DriverContext, Waiter {
         var _ = future.whenComplete((_, _) -> completion.countDown());
         awaitLatch(completion);
         return future.join();
+    }
+
+    /** A resumed driver stays in {@code state} until it gets a core. */
+    private void recordWait(State state, Runnable wait) {
+        activity.recordTransition(State.RUNNABLE, state);
+        try {
+            wait.run();
+        } finally {
+            activity.recordTransition(state, State.RUNNABLE);
+        }
     }
 
     private void awaitOtherDriver(Runnable wait) {

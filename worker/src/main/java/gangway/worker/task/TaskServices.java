@@ -10,6 +10,7 @@ import gangway.worker.scheduler.CpuScheduler;
 /** What the tasks of one worker share. */
 public record TaskServices(
         CpuScheduler scheduler,
+        WorkerActivity activity,
         MemoryPool memoryPool,
         DimensionCache dimensionCache,
         SpoolSpace spoolSpace,

@@ -94,7 +94,7 @@ class ExchangeInputTest {
     private static Waiter createWaiter(Runnable onSuspend) {
         return new Waiter() {
             @Override
-            public void suspend() {
+            public void suspend(Reason reason) {
                 onSuspend.run();
             }
 
