@@ -15,7 +15,9 @@ from pathlib import Path
 MILLIS_PER_TICK = 1000 // os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-THREAD_KINDS = re.compile(r"(?P<driver>(fore|back)ground-)|(?P<io>io-)|(?P<jit>C[12] Compiler)|(?P<gc>GC Thread|G1 |VM Thread)|(?P<other>)")
+THREAD_KINDS = re.compile(
+    r"(?P<driver>(fore|back)ground-)|(?P<io>io-)|(?P<jit>C[12] Compiler)|(?P<gc>GC Thread|G1 |VM Thread)|(?P<other>)"
+)
 
 
 class ProcessSampler:
