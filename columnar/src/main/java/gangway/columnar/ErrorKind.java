@@ -18,5 +18,7 @@ public enum ErrorKind {
     RESOURCE_SHORTAGE,
 
     /** The result columns of a prepared statement differ from those that its client was given (0A000). */
-    RESULT_TYPE_CHANGED
+    RESULT_TYPE_CHANGED,
+    /** A layout change has yet to copy a write (40001). Its refused commit leaves its own writes open. */
+    OUTDATED_COPY
 }

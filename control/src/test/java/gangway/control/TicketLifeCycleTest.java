@@ -173,6 +173,7 @@ final class TicketLifeCycleTest {
                 false,
                 0,
                 0,
+                0,
                 0);
     }
 

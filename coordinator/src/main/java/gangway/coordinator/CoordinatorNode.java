@@ -5,6 +5,7 @@ import gangway.control.protocol.ClusterStop;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.http.HttpApiServer;
+import gangway.coordinator.layout.LayoutScheduler;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.session.SessionStack;
@@ -58,6 +59,10 @@ public final class CoordinatorNode implements AutoCloseable {
         Compactor compactor = new Compactor(config.name(), queries.getControlPlane(), queries::submitQuery);
         resources.register(compactor::close);
         queries.getTimer().schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
+        LayoutScheduler layouts = new LayoutScheduler(queries);
+        resources.register(layouts::close);
+        queries.getTimer().schedulePeriodic(LayoutScheduler.CHECK_INTERVAL, layouts::startCheck);
+
         warmUp.awaitClassLoading();
         if (WarmUpScript.IS_ENABLED) {
             resources.register(Thread.ofPlatform()

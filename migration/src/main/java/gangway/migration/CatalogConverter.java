@@ -66,7 +66,8 @@ final class CatalogConverter {
                 transcodeValues(released.statistics(), ColumnStatistics.class),
                 0,
                 WriteHistory.EMPTY,
-                RewriteMarks.NONE);
+                RewriteMarks.NONE,
+                /* layoutChange= */ null);
     }
 
     private static <K, V> Map<K, V> transcodeValues(Map<K, ? extends Record> released, Class<V> currentType) {

@@ -85,17 +85,26 @@ public final class Planner implements AutoCloseable {
                 });
     }
 
-    /** Plans the insertion of a stream of batches, which have every column of {@code table}. */
-    public static DistributedPlan planCopy(TableDefinition table, ExecutionTarget target) {
+    /** Plans the insertion of a stream of batches, which have every column of {@code analyzedTable}. */
+    public static DistributedPlan planCopy(TableDefinition analyzedTable, ExecutionTarget target) {
+        TableDefinition table = adoptLayout(analyzedTable, target);
         return target.createScheduler()
                 .scheduleClientInput(table, COPY_ROW_COUNT, ShardPruner.getAllShards(table.getShardCount()));
     }
 
     /** Like {@link #planCopy}, for exactly the given batches. The plan has tasks only for the shards of their rows. */
-    public static DistributedPlan planInsert(TableDefinition table, List<Batch> batches, ExecutionTarget target) {
+    public static DistributedPlan planInsert(
+            TableDefinition analyzedTable, List<Batch> batches, ExecutionTarget target) {
+        TableDefinition table = adoptLayout(analyzedTable, target);
         double rowCount = batches.stream().mapToDouble(Batch::rowCount).sum();
         return target.createScheduler()
                 .scheduleClientInput(table, rowCount, ShardPruner.findShardsOfRows(table, batches));
+    }
+
+    /** A client's rows do not depend on the layout, so they follow a layout change that precedes their grant. */
+    private static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
+        TableDefinition current = target.layout().findTable(table.id());
+        return current != null && current.equals(table.applyDistribution(current.distribution())) ? current : table;
     }
 
     /** Forgets all statements, whose analyses may retain literals. */

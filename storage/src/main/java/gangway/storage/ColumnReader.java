@@ -101,7 +101,8 @@ final class ColumnReader {
     }
 
     private Vector generateVector(RowRange range, RowSelection selection) {
-        if (column.columnId() == StoredColumn.ROW_INDEX.columnId()) {
+        if (column.columnId() == StoredColumn.ROW_INDEX.columnId()
+                || column.columnId() == StoredColumn.FILE_POSITION.columnId()) {
             builder.clear();
             int[] rows = selection.getRows();
             for (int index = 0; index < selection.getCount(); index++) {

@@ -160,6 +160,12 @@ public final class ScanCursor {
     }
 
     private boolean mayMatchBlock(RowGroup rowGroup, int blockIndex) {
+        RoaringBitmap deletedRows = requireNonNull(source).deletedRows;
+        long firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
+        if (deletedRows != null
+                && deletedRows.contains(firstRowIndex, firstRowIndex + rowGroup.getBlockRowCount(blockIndex))) {
+            return false;
+        }
         for (KeyFilterEvaluator keyFilter : keyFilters) {
             if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) {
                 return false;

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -126,20 +125,27 @@ public final class SegmentStore implements AutoCloseable {
             long tableId, List<ShardVersion> shards, List<StoredColumn> columns, List<ColumnFilter> filters) {
         List<List<OpenSegment>> segmentsByShard = new ArrayList<>();
         for (ShardVersion version : shards) {
-            List<OpenSegment> segments = new ArrayList<>();
-            for (long writeId : version.writeIds()) {
-                segments.add(openSegment(new SegmentId(tableId, version.shard(), writeId)));
-            }
-            segmentsByShard.add(segments);
+            segmentsByShard.add(openSegments(tableId, version.shard(), version.writeIds()));
         }
         return new TableScan(segmentsByShard, columns, filters);
     }
 
+    /** Starts a scan of the rows that are live in {@code shards}, and that the writes at the same index of {@code laterWriteIds} delete. */
+    public TableScan openScanOfDeletedRows(
+            long tableId, List<ShardVersion> shards, List<long[]> laterWriteIds, List<StoredColumn> columns) {
+        TableScan scan = new TableScan(List.of(), columns, List.of());
+        for (int index = 0; index < shards.size(); index++) {
+            ShardVersion version = shards.get(index);
+            scan.addDeletedRows(
+                    openSegments(tableId, version.shard(), version.writeIds()),
+                    openSegments(tableId, version.shard(), laterWriteIds.get(index)));
+        }
+        return scan;
+    }
+
     /** Returns the deletions that a compaction of {@code inputs} must keep, because their rows are in other segments. */
     public RowIdSet findExternalDeletions(long tableId, ShardVersion inputs) {
-        return Deletions.collectExternalIds(Arrays.stream(inputs.writeIds())
-                .mapToObj(writeId -> openSegment(new SegmentId(tableId, inputs.shard(), writeId)))
-                .toList());
+        return Deletions.collectExternalIds(openSegments(tableId, inputs.shard(), inputs.writeIds()));
     }
 
     /** Returns whether the segment has rows that were written without the column {@code columnId}. */
@@ -263,6 +269,14 @@ public final class SegmentStore implements AutoCloseable {
             storedTableIds.add(id.tableId());
         }
         return isNew;
+    }
+
+    private List<OpenSegment> openSegments(long tableId, int shard, long[] writeIds) {
+        List<OpenSegment> segments = new ArrayList<>(writeIds.length);
+        for (long writeId : writeIds) {
+            segments.add(openSegment(new SegmentId(tableId, shard, writeId)));
+        }
+        return segments;
     }
 
     private OpenSegment openSegment(SegmentId id) {

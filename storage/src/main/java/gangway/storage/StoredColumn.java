@@ -4,7 +4,7 @@ import gangway.columnar.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column of a table. The three constants are pseudo-columns that together identify a row. A compacted segment
+ * A column of a table. The first three constants are pseudo-columns that together identify a row. A compacted segment
  * stores the last two, so that its rows keep their ids.
  *
  * @param missingValue the boxed value of every row in a segment that was written before the column was added
@@ -15,6 +15,12 @@ public record StoredColumn(
     public static final StoredColumn WRITE_ID = new StoredColumn(-2, DataType.BIGINT);
     /** The index of the row in the segment of its write. It cannot be filtered. */
     public static final StoredColumn ROW_INDEX = new StoredColumn(-3, DataType.BIGINT);
+
+    /** Identifies the segment that holds the row among those of its table, and differs from every write id. It cannot be filtered. */
+    public static final StoredColumn FILE_ID = new StoredColumn(-8, DataType.BIGINT);
+
+    /** The index of the row in the segment that holds it. It cannot be filtered. */
+    public static final StoredColumn FILE_POSITION = new StoredColumn(-9, DataType.BIGINT);
 
     public StoredColumn(int columnId, DataType type) {
         this(columnId, type, null);

@@ -113,6 +113,30 @@ public final class TableScan {
         return isReversed ? new Morsel(blockCount - end, blockCount - start) : new Morsel(start, end);
     }
 
+    /** Adds the rows that are live in {@code segments}, and that {@code laterSegments} of their shard delete. */
+    void addDeletedRows(List<OpenSegment> segments, List<OpenSegment> laterSegments) {
+        RowIdSet earlierIds = Deletions.collectIds(segments);
+        RowIdSet allIds = earlierIds.computeUnion(Deletions.collectIds(laterSegments));
+        Queue<PendingRowGroup> rowGroups = new ArrayDeque<>();
+        for (OpenSegment segment : segments) {
+            RoaringBitmap earlierRows = segment.locator().findPositions(earlierIds);
+            RoaringBitmap allRows = segment.locator().findPositions(allIds);
+            if (allRows == null) {
+                continue;
+            }
+            RoaringBitmap rows = earlierRows == null ? allRows : RoaringBitmap.andNot(allRows, earlierRows);
+            for (RowGroup rowGroup : segment.rowGroups()) {
+                long start = rowGroup.getFirstRowIndex(0);
+                long end = start + rowGroup.getRowCount();
+                if (rows.intersects(start, end)) {
+                    rowGroups.add(new PendingRowGroup(
+                            rowGroup, RoaringBitmap.flip(rows.selectRange(start, end), start, end)));
+                }
+            }
+        }
+        rounds.add(rowGroups);
+    }
+
     private void addShard(List<OpenSegment> segments) {
         RowIdSet deletedIds = Deletions.collectIds(segments);
         int rowGroupIndex = 0;

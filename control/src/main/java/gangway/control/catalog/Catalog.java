@@ -94,6 +94,7 @@ public record Catalog(
                 case CatalogChange.DefinitionChange definition -> new DefinitionEditor(draft).applyChange(definition);
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
+                case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
                 case CatalogChange.Precondition precondition ->
                     new PreconditionChecker(draft).checkPrecondition(precondition);
             }
@@ -207,7 +208,7 @@ public record Catalog(
         Table table = getTable(tableId);
         return new Shard(
                 table.writes().listSegments(shard),
-                requireNonNull(StoredTable.findTable(this, tableId)).listReplicas(shard));
+                StoredTable.listViews(this, tableId).getFirst().listReplicas(shard));
     }
 
     public List<Shard> listShards(long tableId) {

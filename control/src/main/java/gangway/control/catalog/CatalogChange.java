@@ -2,6 +2,8 @@ package gangway.control.catalog;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
@@ -17,6 +19,11 @@ public sealed interface CatalogChange {
 
     /** A change of the writes or replicas of tables. */
     sealed interface StorageChange extends CatalogChange {}
+
+    /** A step of a {@link LayoutChange}. */
+    sealed interface LayoutStep extends CatalogChange {
+        long tableId();
+    }
 
     /** A change of teams, users or workers. */
     sealed interface MembershipChange extends CatalogChange {}
@@ -168,6 +175,59 @@ public sealed interface CatalogChange {
 
     /** Forgets the retained files of {@code tableIds} that {@code pins} do not need. */
     record ReleaseFiles(List<Long> tableIds, VersionPins pins) implements StorageChange {}
+
+    /**
+     * Asks {@code coordinator} to change a table's layout from {@code source} to {@code target}. A request of a user replaces an
+     * automatic change. Otherwise it fails with SQLSTATE 55006 while the table has an unfinished change.
+     */
+    record RequestLayoutChange(
+            long tableId,
+            Distribution source,
+            Distribution target,
+            String reason,
+            boolean isAutomatic,
+            String coordinator,
+            long timeMillis)
+            implements LayoutStep {}
+
+    /** Starts the copy anew, if {@code runNumber} follows that of the latest run. */
+    record StartLayoutRun(long tableId, long changeId, int runNumber, String coordinator) implements LayoutStep {}
+
+    /** With {@code freezesFiles}, no compaction replaces the current files of the source shards until the run ends. */
+    record AdvanceLayoutRun(
+            long tableId,
+            long changeId,
+            int runNumber,
+            boolean freezesFiles,
+            double fraction,
+            LayoutChange.WritePause pause,
+            long pauseTimeoutMillis)
+            implements LayoutStep {}
+
+    /** Ends a layout change with {@code error}, unless it has finished. */
+    record FailLayoutChange(long tableId, long changeId, SqlError error, long timeMillis) implements LayoutStep {}
+
+    /**
+     * Gives a table its target layout, and replaces the files of the source shards by {@code writes}. If those shards have a file from
+     * after {@code copiedVersion}, it fails with {@link gangway.columnar.ErrorKind#OUTDATED_COPY}.
+     *
+     * @param placement names the group of the target layout
+     * @param startVersion the version at which the run chose its first files
+     * @param copiedFileCount the number of files that the run has read
+     * @param yieldsToWrites whether it also fails in that way while the table has an open write
+     */
+    record SwapLayout(
+            long tableId,
+            long changeId,
+            int runNumber,
+            CreateTable placement,
+            List<AppendWrite> writes,
+            long startVersion,
+            long copiedVersion,
+            long copiedFileCount,
+            boolean yieldsToWrites,
+            long timeMillis)
+            implements LayoutStep {}
 
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
     record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}

@@ -64,9 +64,8 @@ final class CatalogDraft {
         return table;
     }
 
-    @Nullable
-    StoredTable findStoredTable(long tableId) {
-        return StoredTable.findTable(tables.asMap(), groups.asMap(), tableId);
+    List<StoredTable> listStoredTables(long tableId) {
+        return StoredTable.listViews(tables.asMap(), groups.asMap(), tableId);
     }
 
     void putTable(Table table) {

@@ -3,6 +3,7 @@ package gangway.control.catalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which segments of a shard are merged into one. Any of them can be: a merge applies the deletions of its inputs
@@ -36,6 +37,16 @@ public final class CompactionPolicy {
         return false;
     }
 
+    /** Returns whether {@code shard} still has all of {@code writeIds}, and no layout change is copying one of them. */
+    public static boolean canReplaceWrites(Table table, int shard, List<Long> writeIds) {
+        long frozenVersion = table.getFrozenVersion(shard);
+        return table.writes().listWrites(shard).stream()
+                .filter(write -> write.commitVersion() > frozenVersion)
+                .map(Write::writeId)
+                .collect(Collectors.toSet())
+                .containsAll(writeIds);
+    }
+
     /** Returns the marked shards, starting with those that have waited longest for their rewrite. */
     public static List<Integer> listMarkedShards(Table table) {
         RewriteMarks marks = table.rewriteMarks();
@@ -50,6 +61,9 @@ public final class CompactionPolicy {
 
     /** Returns all segments of a shard that is marked or has a fifth of its rows deleted, or else some small ones, or none. */
     public static List<Segment> selectSegments(Table table, int shard) {
+        if (table.getFrozenVersion(shard) >= 0) {
+            return selectRecentSegments(table, shard, -1);
+        }
         List<Segment> segments = table.writes().listSegments(shard);
         long storedRowCount = segments.stream().mapToLong(Segment::rowCount).sum();
         long deletedRowCount =
@@ -63,8 +77,9 @@ public final class CompactionPolicy {
     /** Selects among the segments that were committed after {@code catalogVersion}, while the others await a rewrite. */
     public static List<Segment> selectRecentSegments(Table table, int shard, long catalogVersion) {
         long markVersion = table.rewriteMarks().deletionVersion();
+        long afterVersion = Math.max(catalogVersion, table.getFrozenVersion(shard));
         return selectSmallSegments(table.writes().listWrites(shard).stream()
-                .filter(write -> write.commitVersion() > catalogVersion && write.getMinMarkVersion() > markVersion)
+                .filter(write -> write.commitVersion() > afterVersion && write.getMinMarkVersion() > markVersion)
                 .map(write -> write.getPart(shard).segment())
                 .toList());
     }

@@ -56,6 +56,8 @@ public final class EncodedSizes {
             case CatalogChange.CreateTable create ->
                 estimateColumns(create.definition())
                         + SHARD_BYTES / 2 * create.workersByShard().size();
+            case CatalogChange.SwapLayout swap ->
+                estimateChange(swap.placement()) + estimateChanges(List.copyOf(swap.writes()));
             case CatalogChange.AlterTable alter -> estimateColumns(alter.definition());
             case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) ->
                 Values.estimateVariableBytes(comment.text());

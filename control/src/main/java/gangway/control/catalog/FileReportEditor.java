@@ -1,7 +1,6 @@
 package gangway.control.catalog;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -42,14 +41,16 @@ final class FileReportEditor {
                 shardId.groupId(),
                 shardId.shard(),
                 assignment -> assignment.workerIndex() == report.workerIndex()
-                        ? markLost(markStored(assignment, replica), replica, shardId.shard())
+                        ? markLost(markStored(assignment, replica), replica, shardId)
                         : assignment));
     }
 
     private void groupFiles(List<FileId> files, Function<ReplicaReport, SetMultimap<Long, Long>> getWriteIds) {
         for (FileId file : files) {
-            StoredTable table = draft.findStoredTable(file.tableId());
-            if (table != null) {
+            List<StoredTable> views = draft.listStoredTables(file.tableId());
+            StoredTable table = Iterables.find(views, view -> views.size() == 1 || view.hasFile(file), null);
+            // The file may be from a layout with more shards.
+            if (table != null && file.shard() < table.group().shards().size()) {
                 getWriteIds
                         .apply(getReplicaReport(table.group().id(), file.shard()))
                         .put(file.tableId(), file.writeId());
@@ -74,11 +75,13 @@ final class FileReportEditor {
         return result;
     }
 
-    private Assignment markLost(Assignment assignment, ReplicaReport replica, int shard) {
+    private Assignment markLost(Assignment assignment, ReplicaReport replica, ShardId shardId) {
         Assignment result = assignment;
         for (long tableId : replica.lostWriteIds.keySet()) {
-            List<Long> liveWriteIds = new ArrayList<>(Lists.transform(
-                    requireNonNull(draft.findStoredTable(tableId)).listWrites(shard), StoredWrite::writeId));
+            StoredTable table = Iterables.find(
+                    draft.listStoredTables(tableId), view -> view.group().id() == shardId.groupId());
+            List<Long> liveWriteIds =
+                    new ArrayList<>(Lists.transform(table.listWrites(shardId.shard()), StoredWrite::writeId));
             liveWriteIds.retainAll(replica.lostWriteIds.get(tableId));
             if (!result.getMissingWriteIds(tableId).containsAll(liveWriteIds)) {
                 result = result.addMissingWrites(tableId, liveWriteIds).withValidFromVersion(draft.version);

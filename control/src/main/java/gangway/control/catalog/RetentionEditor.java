@@ -32,8 +32,7 @@ record RetentionEditor(CatalogDraft draft) {
 
     void releaseFiles(CatalogChange.ReleaseFiles release) {
         for (long tableId : release.tableIds()) {
-            StoredTable table = draft.findStoredTable(tableId);
-            if (table != null) {
+            for (StoredTable table : draft.listStoredTables(tableId)) {
                 List<RetainedWrite> pinned = new ArrayList<>();
                 List<RetainedWrite> unpinned = new ArrayList<>();
                 for (RetainedWrite write : table.group().getRetainedWrites(tableId)) {

@@ -80,22 +80,7 @@ final class StorageEditor {
         if (!write.isCompaction()) {
             WriteValidator.checkWrite(table, write, draft.version);
         }
-        DurabilityRule durability = new DurabilityRule(table, write.writeId(), draft.getWorkers());
-        List<ShardPlacement> placements = draft.groups.getGroup(table.groupId()).shards();
-        List<ShardWrite> files = new ArrayList<>();
-        for (ShardWrite file : write.shards()) {
-            ShardPlacement placement = placements.get(file.shard());
-            Set<Integer> missingWorkers = durability.findMissingWorkers(file, placement);
-            SqlException violation = durability.findViolation(file.shard(), placement, missingWorkers);
-            if (write.isCompaction() && (violation != null || !WriteValidator.canReplaceInputs(table, write, file))) {
-                continue;
-            }
-            if (violation != null) {
-                throw violation;
-            }
-            files.add(file);
-            addMissingFile(table, file.shard(), write.writeId(), missingWorkers);
-        }
+        List<ShardWrite> files = acceptFiles(table, write);
         if (write.isCompaction()) {
             Map<Long, BitSet> shardsByWriteId = WriteSet.findReplacedShards(files);
             new RetentionEditor(draft)
@@ -111,6 +96,30 @@ final class StorageEditor {
                         write.isCompaction() ? table.dataVersion() : draft.version)
                 .withHistory(table.history().addWrite(write, draft.version)));
         draft.recordTableChange(table.getId(), /* removesFiles= */ write.isCompaction());
+    }
+
+    /** Returns the files of {@code write} that can commit, and records which replicas lack them. */
+    List<ShardWrite> acceptFiles(Table table, CatalogChange.AppendWrite write) {
+        DurabilityRule durability = new DurabilityRule(table, write.writeId(), draft.getWorkers());
+        List<ShardPlacement> placements = draft.groups.getGroup(table.groupId()).shards();
+        List<ShardWrite> files = new ArrayList<>();
+        for (ShardWrite file : write.shards()) {
+            if (write.isCompaction() && !WriteValidator.canReplaceInputs(table, write, file)) {
+                continue;
+            }
+            ShardPlacement placement = placements.get(file.shard());
+            Set<Integer> missingWorkers = durability.findMissingWorkers(file, placement);
+            SqlException violation = durability.findViolation(file.shard(), placement, missingWorkers);
+            if (write.isCompaction() && violation != null) {
+                continue;
+            }
+            if (violation != null) {
+                throw violation;
+            }
+            files.add(file);
+            addMissingFile(table, file.shard(), write.writeId(), missingWorkers);
+        }
+        return files;
     }
 
     private void addMissingFile(Table table, int shard, long writeId, Set<Integer> missingWorkers) {

@@ -38,6 +38,7 @@ public final class StorageLimits {
                 catalog.tables().get(create.definition().id());
             case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange.SetOwner _) ->
                 catalog.tables().get(relationId);
+            case CatalogChange.SwapLayout swap -> catalog.tables().get(swap.tableId());
             case CatalogChange.AppendWrite write
             when !write.isCompaction() && write.shards().stream().anyMatch(shard -> shard.rowCount() > 0) ->
                 catalog.tables().get(write.tableId());

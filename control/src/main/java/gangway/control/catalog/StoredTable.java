@@ -12,49 +12,59 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of all files that the replicas of a table must hold: the current and the retained ones.
+ * A view of the files of one table that the replicas of one group must hold: the current and the retained ones. A table has
+ * retained files in a second group after a layout change.
  *
- * @param table null if the table has been dropped
+ * @param table null if the table has been dropped, or has left {@code group}
  */
 public record StoredTable(
         long id, PlacementGroup group, @Nullable Table table) {
-    /** Returns null if the table does not exist and has no retained files. */
-    public static @Nullable StoredTable findTable(Catalog catalog, long tableId) {
-        return findTable(catalog.tables(), catalog.groups(), tableId);
+    public static StoredTable fromGroup(Catalog catalog, long tableId, PlacementGroup group) {
+        Table table = catalog.tables().get(tableId);
+        return new StoredTable(tableId, group, table != null && table.groupId() == group.id() ? table : null);
     }
 
-    static @Nullable StoredTable findTable(Map<Long, Table> tables, Map<Long, PlacementGroup> groups, long tableId) {
+    /** Returns a view for the table's group, followed by one for each other group that retains files of the table. */
+    public static List<StoredTable> listViews(Catalog catalog, long tableId) {
+        return listViews(catalog.tables(), catalog.groups(), tableId);
+    }
+
+    static List<StoredTable> listViews(Map<Long, Table> tables, Map<Long, PlacementGroup> groups, long tableId) {
+        List<StoredTable> views = new ArrayList<>(1);
         Table table = tables.get(tableId);
         if (table != null) {
-            return fromTable(table, groups);
+            views.add(new StoredTable(tableId, requireNonNull(groups.get(table.groupId())), table));
         }
-        PlacementGroup group = Iterables.find(
-                groups.values(), candidate -> candidate.retainedWritesByTable().containsKey(tableId), null);
-        return group == null ? null : new StoredTable(tableId, group, null);
+        for (PlacementGroup group : groups.values()) {
+            if ((table == null || table.groupId() != group.id())
+                    && group.retainedWritesByTable().containsKey(tableId)) {
+                views.add(new StoredTable(tableId, group, null));
+            }
+        }
+        return views;
     }
 
-    /** Returns a lazy view of the tables with ids above {@code tableId}, in ascending order. */
-    public static Iterable<StoredTable> listTablesAfter(Catalog catalog, long tableId) {
+    /** Returns a lazy, ascending view of the ids above {@code tableId} of the tables that exist or have retained files. */
+    public static Iterable<Long> listTableIdsAfter(Catalog catalog, long tableId) {
         return Iterables.mergeSorted(
                 List.of(
-                        Iterables.transform(
-                                catalog.listTablesAfter(tableId), table -> fromTable(table, catalog.groups())),
-                        listDroppedTablesAfter(catalog, tableId)),
-                Comparator.comparingLong(StoredTable::id));
+                        Iterables.transform(catalog.listTablesAfter(tableId), Table::getId),
+                        listDroppedTableIdsAfter(catalog, tableId)),
+                Comparator.naturalOrder());
     }
 
-    /** Like {@link #listTablesAfter}, for the dropped tables only. */
-    public static Iterable<StoredTable> listDroppedTablesAfter(Catalog catalog, long tableId) {
-        List<Iterable<StoredTable>> sources = new ArrayList<>();
+    /** Like {@link #listTableIdsAfter}, for the dropped tables only. */
+    public static Iterable<Long> listDroppedTableIdsAfter(Catalog catalog, long tableId) {
+        List<Iterable<Long>> sources = new ArrayList<>();
         for (PlacementGroup group : catalog.groups().values()) {
-            Iterable<Long> droppedIds = Iterables.filter(
+            sources.add(Iterables.filter(
                     PersistentMaps.toSortedMap(group.retainedWritesByTable())
                             .tailMap(tableId, false)
                             .keySet(),
-                    id -> !catalog.tables().containsKey(id));
-            sources.add(Iterables.transform(droppedIds, id -> new StoredTable(id, group, null)));
+                    id -> !catalog.tables().containsKey(id)
+                            && listViews(catalog, id).getFirst().group().id() == group.id()));
         }
-        return Iterables.mergeSorted(sources, Comparator.comparingLong(StoredTable::id));
+        return Iterables.mergeSorted(sources, Comparator.naturalOrder());
     }
 
     public boolean isEmpty() {
@@ -89,7 +99,7 @@ public record StoredTable(
                 .toList();
     }
 
-    private static StoredTable fromTable(Table table, Map<Long, PlacementGroup> groups) {
-        return new StoredTable(table.getId(), requireNonNull(groups.get(table.groupId())), table);
+    boolean hasFile(FileId file) {
+        return Iterables.any(listWrites(file.shard()), write -> write.writeId() == file.writeId());
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import gangway.columnar.ColumnStatistics;
 import gangway.plan.catalog.TableDefinition;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored table.
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param groupId the id of its {@link PlacementGroup}
  * @param statistics keyed by column id
  * @param dataVersion the catalog version of the latest change of its rows
+ * @param layoutChange the latest one, which may have finished
  */
 public record Table(
         TableDefinition definition,
@@ -20,7 +22,8 @@ public record Table(
         Map<Integer, ColumnStatistics> statistics,
         long dataVersion,
         WriteHistory history,
-        RewriteMarks rewriteMarks) {
+        RewriteMarks rewriteMarks,
+        @Nullable LayoutChange layoutChange) {
 
     static Table createEmpty(TableDefinition definition, ObjectAttributes attributes, long groupId) {
         return new Table(
@@ -31,7 +34,8 @@ public record Table(
                 Map.of(),
                 0,
                 WriteHistory.EMPTY,
-                RewriteMarks.NONE);
+                RewriteMarks.NONE,
+                null);
     }
 
     public long getId() {
@@ -39,11 +43,29 @@ public record Table(
     }
 
     Table withDefinition(TableDefinition newDefinition) {
-        return new Table(newDefinition, attributes, groupId, writes, statistics, dataVersion, history, rewriteMarks);
+        return new Table(
+                newDefinition,
+                attributes,
+                groupId,
+                writes,
+                statistics,
+                dataVersion,
+                history,
+                rewriteMarks,
+                layoutChange);
     }
 
     Table withAttributes(ObjectAttributes newAttributes) {
-        return new Table(definition, newAttributes, groupId, writes, statistics, dataVersion, history, rewriteMarks);
+        return new Table(
+                definition,
+                newAttributes,
+                groupId,
+                writes,
+                statistics,
+                dataVersion,
+                history,
+                rewriteMarks,
+                layoutChange);
     }
 
     Table withData(WriteSet newWrites, Map<Integer, ColumnStatistics> newStatistics, long newDataVersion) {
@@ -55,11 +77,21 @@ public record Table(
                 ImmutableMap.copyOf(newStatistics),
                 newDataVersion,
                 history,
-                rewriteMarks);
+                rewriteMarks,
+                layoutChange);
     }
 
     Table withHistory(WriteHistory newHistory) {
-        return new Table(definition, attributes, groupId, writes, statistics, dataVersion, newHistory, rewriteMarks);
+        return new Table(
+                definition,
+                attributes,
+                groupId,
+                writes,
+                statistics,
+                dataVersion,
+                newHistory,
+                rewriteMarks,
+                layoutChange);
     }
 
     Table markForRewrite(long version, boolean includesAllSegments) {
@@ -71,6 +103,36 @@ public record Table(
                 statistics,
                 dataVersion,
                 history,
-                rewriteMarks.advanceTo(version, includesAllSegments));
+                rewriteMarks.advanceTo(version, includesAllSegments),
+                layoutChange);
+    }
+
+    Table withGroupId(long newGroupId) {
+        return new Table(
+                definition,
+                attributes,
+                newGroupId,
+                writes,
+                statistics,
+                dataVersion,
+                history,
+                rewriteMarks,
+                layoutChange);
+    }
+
+    Table withLayoutChange(LayoutChange change) {
+        return new Table(
+                definition, attributes, groupId, writes, statistics, dataVersion, history, rewriteMarks, change);
+    }
+
+    /** Returns the layout change that is pending or running, or null. */
+    public @Nullable LayoutChange findActiveLayoutChange() {
+        return layoutChange == null || layoutChange.outcome() != null ? null : layoutChange;
+    }
+
+    /** Returns the version through which no compaction may replace the files of {@code shard}, because they are being copied, or -1. */
+    public long getFrozenVersion(int shard) {
+        LayoutChange change = findActiveLayoutChange();
+        return change != null && change.isSourceShard(shard) ? change.progress().frozenVersion() : -1;
     }
 }

@@ -56,6 +56,7 @@ public final class WriteHistoryIndex {
                 case CatalogChange.TrimHistory trim -> tableIds.add(trim.tableId());
                 case CatalogChange.CoarsenHistory(long tableId) -> tableIds.add(tableId);
                 case CatalogChange.TruncateTable(long tableId) -> tableIds.add(tableId);
+                case CatalogChange.SwapLayout swap -> tableIds.add(swap.tableId());
                 case CatalogChange.DropRelation(long relationId) -> tableIds.add(relationId);
                 default -> {}
             }

@@ -145,6 +145,19 @@ public final class WriteSet {
         return result;
     }
 
+    /** Returns this set without its segments in {@code shards}, for a layout with {@code shardCount} shards. */
+    WriteSet removeShards(BitSet shards, int shardCount) {
+        Builder builder = createEmpty(shardCount).new Builder();
+        for (Write write : contents.writes()) {
+            List<Write.Part> parts = write.listParts();
+            parts.removeIf(part -> shards.get(part.shard()));
+            if (!parts.isEmpty()) {
+                builder.addWrite(write.writeId(), write.commitVersion(), write.sequence(), parts, write.selectionAge());
+            }
+        }
+        return builder.build();
+    }
+
     /** Returns, by write id, the shards in which the {@code files} of a compaction replace that write. */
     static Map<Long, BitSet> findReplacedShards(List<ShardWrite> files) {
         Map<Long, BitSet> shardsByWriteId = new HashMap<>();

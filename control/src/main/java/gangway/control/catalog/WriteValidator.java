@@ -2,7 +2,6 @@ package gangway.control.catalog;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import com.google.common.primitives.Longs;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.ErrorKind;
 import gangway.columnar.RowIdSet;
@@ -12,7 +11,6 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.plan.catalog.ColumnDefinition;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -70,14 +68,13 @@ public final class WriteValidator {
         WriteFootprint footprint = compaction.footprint();
         return (footprint.inheritsRewriteMarks()
                         || footprint.readVersion() >= table.rewriteMarks().deletionVersion())
-                && new HashSet<>(Longs.asList(table.writes().getWriteIds(file.shard())))
-                        .containsAll(file.replacedWriteIds());
+                && CompactionPolicy.canReplaceWrites(table, file.shard(), file.replacedWriteIds());
     }
 
     /** Returns the error for one file of {@code write} if {@code catalog} would accept none as durable, or else null. */
     public static @Nullable SqlException findDurabilityViolation(Catalog catalog, CatalogChange.AppendWrite write) {
         Table table = catalog.tables().get(write.tableId());
-        if (table == null) {
+        if (table == null || table.definition().schemaVersion() != write.schemaVersion()) {
             return null;
         }
         DurabilityRule durability = new DurabilityRule(table, write.writeId(), catalog.workers());

@@ -1,7 +1,5 @@
 package gangway.control.manager;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.FluentIterable;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
@@ -73,7 +71,7 @@ final class CopyPlanner {
             Set<Long> writeIds = new HashSet<>(selectElements(missing.getValue(), maxFileCount - files.size()));
             addFiles(
                     replica,
-                    requireNonNull(StoredTable.findTable(catalog, missing.getKey())),
+                    StoredTable.fromGroup(catalog, missing.getKey(), replica.group()),
                     write -> writeIds.contains(write.writeId()),
                     files);
         }
@@ -83,21 +81,19 @@ final class CopyPlanner {
     private CopyTask planInitialCopy(IncompleteReplica replica, int maxFileCount) {
         List<MissingFile> files = new ArrayList<>();
         long throughTableId = replica.assignment().copiedThroughTableId();
-        Iterator<StoredTable> tables =
-                StoredTable.listTablesAfter(catalog, throughTableId).iterator();
+        Iterator<Long> tableIds =
+                StoredTable.listTableIdsAfter(catalog, throughTableId).iterator();
         for (int count = 0;
-                count < MAX_VISITED_TABLE_COUNT && files.size() < maxFileCount && tables.hasNext();
+                count < MAX_VISITED_TABLE_COUNT && files.size() < maxFileCount && tableIds.hasNext();
                 count++) {
-            StoredTable table = tables.next();
+            StoredTable table = StoredTable.fromGroup(catalog, tableIds.next(), replica.group());
             throughTableId = table.id();
-            if (table.group().id() == replica.group().id()) {
-                addFiles(replica, table, write -> replica.assignment().isUncopied(table.id(), write), files);
-            }
+            addFiles(replica, table, write -> replica.assignment().isUncopied(table.id(), write), files);
         }
         return new CopyTask(
                 files,
                 new CopyProgress(
-                        replica.group().id(), replica.shard(), tables.hasNext() ? throughTableId : Long.MAX_VALUE));
+                        replica.group().id(), replica.shard(), tableIds.hasNext() ? throughTableId : Long.MAX_VALUE));
     }
 
     private void addFiles(

@@ -9,6 +9,7 @@ import gangway.control.catalog.RetainedWrite;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.StoredTable;
 import gangway.control.catalog.StoredWrite;
+import gangway.control.catalog.Table;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.StorageManifest.FilePins;
@@ -88,8 +89,7 @@ final class ManifestBuilder {
         Iterator<Long> remaining = tableIds.iterator();
         for (int itemCount = 0; itemCount < MAX_ITEM_COUNT && remaining.hasNext(); ) {
             long tableId = remaining.next();
-            StoredTable table = StoredTable.findTable(catalog, tableId);
-            TableFiles files = table == null ? new TableFiles(tableId, /* owner= */ null, List.of()) : listFiles(table);
+            TableFiles files = listFiles(tableId);
             tables.put(tableId, files);
             itemCount += countItems(files);
         }
@@ -98,25 +98,31 @@ final class ManifestBuilder {
 
     private TableRange listTablesAfter(long afterTableId) {
         int itemCount = 0;
-        for (StoredTable table : StoredTable.listTablesAfter(catalog, afterTableId)) {
-            TableFiles files = listFiles(table);
+        for (long tableId : StoredTable.listTableIdsAfter(catalog, afterTableId)) {
+            TableFiles files = listFiles(tableId);
             if (!files.shards().isEmpty()) {
-                tables.put(table.id(), files);
+                tables.put(tableId, files);
             }
             itemCount += countItems(files);
             if (itemCount >= MAX_ITEM_COUNT) {
-                return new TableRange(afterTableId, table.id());
+                return new TableRange(afterTableId, tableId);
             }
         }
         return new TableRange(afterTableId, Long.MAX_VALUE);
     }
 
-    private TableFiles listFiles(StoredTable table) {
-        String owner = table.table() == null ? null : table.table().attributes().owner();
-        if (table.isEmpty()) {
-            return new TableFiles(table.id(), owner, List.of());
-        }
+    private TableFiles listFiles(long tableId) {
         List<ShardFiles> files = new ArrayList<>();
+        for (StoredTable view : StoredTable.listViews(catalog, tableId)) {
+            if (!view.isEmpty()) {
+                addFiles(view, files);
+            }
+        }
+        Table table = catalog.tables().get(tableId);
+        return new TableFiles(tableId, table == null ? null : table.attributes().owner(), files);
+    }
+
+    private void addFiles(StoredTable table, List<ShardFiles> files) {
         List<ShardPlacement> shards = table.group().shards();
         for (PlacementIndex.ShardAssignment replica : placement.listAssignments(shards, workerIndex)) {
             ImmutableLongArray.Builder stored = ImmutableLongArray.builder();
@@ -137,7 +143,6 @@ final class ManifestBuilder {
                         retained.build().toArray()));
             }
         }
-        return new TableFiles(table.id(), owner, files);
     }
 
     private static int countItems(TableFiles table) {

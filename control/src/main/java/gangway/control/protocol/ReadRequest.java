@@ -2,6 +2,7 @@ package gangway.control.protocol;
 
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.TicketState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable read of the replicated state. Each case has one case of {@link ReadResult}. */
@@ -47,6 +48,9 @@ public sealed interface ReadRequest {
 
     /** Returns {@link ReadResult.TeamReservations}. */
     record ListTeamReservations() implements ReadRequest {}
+
+    /** Returns the {@link ReadResult.OpenWriteIds} of the statements that write one of {@code tableIds}. */
+    record ListOpenWrites(List<Long> tableIds) implements ReadRequest {}
 
     /** Returns {@link ReadResult.Teams}. */
     record ListTeams() implements ReadRequest {}

@@ -43,6 +43,8 @@ public sealed interface ReadResult {
     /** The sum of the granted vectors of each team that has any. */
     record TeamReservations(Map<String, ResourceVector> vectorsByTeam) implements ReadResult {}
 
+    record OpenWriteIds(List<Long> writeIds) implements ReadResult {}
+
     record Teams(List<TeamStatus> teams) implements ReadResult {}
 
     record TeamActivities(List<TeamActivity> teams) implements ReadResult {}

@@ -8,7 +8,9 @@ import gangway.columnar.SqlState;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.LayoutRules;
 import gangway.control.catalog.StorageLimits;
+import gangway.control.catalog.Table;
 import gangway.control.protocol.Command;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -59,7 +61,9 @@ final class CommitProcessor {
             if (error.kind() == ErrorKind.WRITE_CONFLICT) {
                 ownership.requeueDetachedWrites(commit.writeIds(), error);
             }
-            tickets.closeWrites(commit.writeIds(), error);
+            if (error.kind() != ErrorKind.OUTDATED_COPY) {
+                tickets.closeWrites(commit.writeIds(), error);
+            }
             coordinators.sendReply(coordinatorId, commit.requestId(), context.stateIndex, error);
             return;
         }
@@ -128,6 +132,7 @@ final class CommitProcessor {
     private static boolean mayRemoveFiles(CatalogChange change) {
         return change instanceof CatalogChange.TruncateTable
                 || change instanceof CatalogChange.DropRelation
+                || change instanceof CatalogChange.SwapLayout
                 || (change instanceof CatalogChange.AppendWrite write && write.isCompaction());
     }
 
@@ -141,11 +146,17 @@ final class CommitProcessor {
         }
         Set<Long> writeIds = new HashSet<>(commit.writeIds());
         for (CatalogChange change : commit.changes()) {
-            if (change instanceof CatalogChange.AppendWrite write && !writeIds.contains(write.writeId())) {
-                throw new SqlException(
-                        SqlState.INTERNAL_ERROR,
-                        "writeId %s is not among the commit's writeIds %s"
-                                .formatted(write.writeId(), commit.writeIds()));
+            if (change instanceof CatalogChange.AppendWrite write) {
+                requireWriteId(write, writeIds);
+            }
+            if (change instanceof CatalogChange.SwapLayout swap) {
+                swap.writes().forEach(write -> requireWriteId(write, writeIds));
+                Table table = catalogs.getCatalog().tables().get(swap.tableId());
+                if (table != null
+                        && swap.yieldsToWrites()
+                        && !tickets.writes.listWriteIds(List.of(swap.tableId())).isEmpty()) {
+                    throw LayoutRules.createOutdatedCopyError(table);
+                }
             }
 
             if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
@@ -154,6 +165,14 @@ final class CommitProcessor {
                         "team \"%s\" has unfinished tickets".formatted(name),
                         "Cancel them with CANCEL TICKETS.");
             }
+        }
+    }
+
+    private static void requireWriteId(CatalogChange.AppendWrite write, Set<Long> writeIds) {
+        if (!writeIds.contains(write.writeId())) {
+            throw new SqlException(
+                    SqlState.INTERNAL_ERROR,
+                    "writeId %s is not among the commit's writeIds %s".formatted(write.writeId(), writeIds));
         }
     }
 }

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,13 @@ final class OpenWrites {
 
     List<Long> listWriteIds() {
         return List.copyOf(ticketsByWriteId.keySet());
+    }
+
+    /** Returns the open writes of statements to {@code tableIds}, without compactions and copies. */
+    List<Long> listWriteIds(List<Long> tableIds) {
+        return List.copyOf(
+                Maps.filterValues(ticketsByWriteId, ticket -> tableIds.contains(ticket.request.writtenTableId()))
+                        .keySet());
     }
 
     List<Long> listAbortedWriteIds(long stateIndex) {

@@ -59,6 +59,8 @@ record StateReader(
                         .map(holder -> tickets.getTicket(holder).describeReservation())
                         .toList());
             case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
+            case ReadRequest.ListOpenWrites(List<Long> tableIds) ->
+                new ReadResult.OpenWriteIds(tickets.writes.listWriteIds(tableIds));
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param transactionTimeMicros the connection's {@code now()}, or 0 if there is no connection
  * @param statementTimeMicros likewise, its {@code statement_timestamp()}
  * @param contextHash covers what else decides the result of a connection's read with a request id; otherwise 0
+ * @param writtenTableId the table that the statement's first plan writes, whose layout changes wait for it, or 0
  */
 public record QueryRequest(
         String team,
@@ -44,7 +45,8 @@ public record QueryRequest(
         boolean isPrivileged,
         long transactionTimeMicros,
         long statementTimeMicros,
-        long contextHash) {
+        long contextHash,
+        long writtenTableId) {
     private static final int VALUE_BYTES = 16;
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
@@ -85,23 +87,28 @@ public record QueryRequest(
                 false,
                 0,
                 0,
+                0,
                 0);
     }
 
     public QueryRequest withUser(long newUserId, boolean newIsPrivileged) {
-        return copyWith(isWrite, isDetached, deletedTableId, newUserId, newIsPrivileged);
+        return copyWith(isWrite, isDetached, deletedTableId, newUserId, newIsPrivileged, writtenTableId);
     }
 
     public QueryRequest withDeletedTableId(long tableId) {
-        return copyWith(isWrite, isDetached, tableId, userId, isPrivileged);
+        return copyWith(isWrite, isDetached, tableId, userId, isPrivileged, writtenTableId);
+    }
+
+    public QueryRequest withWrittenTableId(long tableId) {
+        return copyWith(isWrite, isDetached, deletedTableId, userId, isPrivileged, tableId);
     }
 
     public QueryRequest withWrite(boolean isWrite) {
-        return copyWith(isWrite, isDetached, deletedTableId, userId, isPrivileged);
+        return copyWith(isWrite, isDetached, deletedTableId, userId, isPrivileged, writtenTableId);
     }
 
     public QueryRequest toDetached() {
-        return copyWith(isWrite, true, deletedTableId, userId, isPrivileged);
+        return copyWith(isWrite, true, deletedTableId, userId, isPrivileged, writtenTableId);
     }
 
     public QueryRequest withTimes(long newTransactionTimeMicros, long newStatementTimeMicros) {
@@ -123,11 +130,17 @@ public record QueryRequest(
                 isPrivileged,
                 newTransactionTimeMicros,
                 newStatementTimeMicros,
-                contextHash);
+                contextHash,
+                writtenTableId);
     }
 
     private QueryRequest copyWith(
-            boolean isWrite, boolean isDetached, long deletedTableId, long userId, boolean isPrivileged) {
+            boolean isWrite,
+            boolean isDetached,
+            long deletedTableId,
+            long userId,
+            boolean isPrivileged,
+            long writtenTableId) {
         return new QueryRequest(
                 team,
                 userName,
@@ -146,7 +159,8 @@ public record QueryRequest(
                 isPrivileged,
                 transactionTimeMicros,
                 statementTimeMicros,
-                contextHash);
+                contextHash,
+                writtenTableId);
     }
 
     public @Nullable RequestKey findRequestKey() {

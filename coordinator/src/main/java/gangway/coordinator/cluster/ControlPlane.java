@@ -76,6 +76,8 @@ public final class ControlPlane {
             Thread.ofPlatform().name("coordinator-control").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
+    private final WritePauses writePauses = new WritePauses(this::getCatalog);
+    private final String coordinatorName;
     private final RpcEndpoint endpoint;
     private final CoordinatorController controller;
     private final Consumer<CoordinatorEffect> queryEffects;
@@ -96,6 +98,7 @@ public final class ControlPlane {
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
     public ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
 
+        coordinatorName = config.name();
         this.endpoint = endpoint;
         this.queryEffects = queryEffects;
         controller = new CoordinatorController(
@@ -119,6 +122,14 @@ public final class ControlPlane {
     /** Returns the catalog version of the latest {@code ANALYZE} that this replica has applied, or 0. */
     public long getLastAnalyzeVersion() {
         return lastAnalyzeVersion;
+    }
+
+    public String getCoordinatorName() {
+        return coordinatorName;
+    }
+
+    public WritePauses getWritePauses() {
+        return writePauses;
     }
 
     public boolean hasLeader() {

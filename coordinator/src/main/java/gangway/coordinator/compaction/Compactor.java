@@ -22,7 +22,6 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
-import gangway.expression.SessionValues;
 import gangway.node.NodeTimer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -210,16 +209,8 @@ public final class Compactor implements AutoCloseable {
                         team, team, "", null, describeTicket(table), /* isDetached= */ false)
                 .withWrite(true);
         QuerySpecification.Work work = new QuerySpecification.DistributedWork(new CompactionPlanner(job), 1, null);
-        try (QueryHandle handle = submitQuery.apply(new QuerySpecification(
-                request,
-                SessionValues.DEFAULT,
-                List.of(),
-                List.of(),
-                TransactionView.EMPTY,
-                0,
-                work,
-                Authorization.INTERNAL,
-                null))) {
+        try (QueryHandle handle = submitQuery.apply(
+                QuerySpecification.createInternal(request, TransactionView.EMPTY, work, Authorization.INTERNAL))) {
             WriteResult write = handle.awaitWrite(_ -> {});
             requireDurableFile(write);
             Table compacted = Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()))

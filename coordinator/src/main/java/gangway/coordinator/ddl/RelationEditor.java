@@ -23,6 +23,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.syntax.AlterAction;
+import gangway.sql.syntax.Option;
 import gangway.sql.syntax.SchemaStatement.ClusterItem;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
@@ -128,6 +129,13 @@ final class RelationEditor {
                 editColumn(requireTable(relation), columnName, old -> old.withNullable(!isNotNull));
             }
 
+            case AlterAction.SetDistribution _ -> throw SqlException.createUnsupported("a layout change of a view");
+            case AlterAction.SetOptions(List<Option> options) ->
+                throw SqlText.createError(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "unrecognized parameter \"%s\""
+                                .formatted(options.getFirst().name()),
+                        options.getFirst().position());
             case AlterAction.AddConstraint add ->
                 TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
         }

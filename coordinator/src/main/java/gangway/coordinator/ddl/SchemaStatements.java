@@ -144,6 +144,17 @@ public final class SchemaStatements {
     }
 
     private String alterObject(SchemaStatement.Alter statement) {
+        if (statement.kind() == ObjectKind.TABLE
+                && statement.actions().stream().anyMatch(LayoutStatement::changesLayout)) {
+            CatalogView view = session.getCatalogView();
+            if (!skipIfMissing(view, statement.kind(), statement.name(), statement.ifExists())) {
+                new LayoutStatement(session)
+                        .changeLayout(
+                                (TableDefinition) requireOwnedRelation(view, statement.kind(), statement.name()),
+                                statement.actions());
+            }
+            return "ALTER TABLE";
+        }
         for (List<AlterAction> step : RelationEditor.planSteps(statement.actions())) {
             CatalogView view = session.getCatalogView();
             if (statement.kind() == ObjectKind.SCHEMA) {

@@ -8,7 +8,6 @@ import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Table;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,9 +65,7 @@ public record CompactionJob(
     /** Returns the write ids of a shard's inputs, or none unless {@code table} still has them all. */
     long[] listLiveInputs(Table table, int shard) {
         List<Long> writeIds = listInputs(shard);
-        return new HashSet<>(Longs.asList(table.writes().getWriteIds(shard))).containsAll(writeIds)
-                ? Longs.toArray(writeIds)
-                : new long[0];
+        return CompactionPolicy.canReplaceWrites(table, shard, writeIds) ? Longs.toArray(writeIds) : new long[0];
     }
 
     List<Long> listInputs(int shard) {

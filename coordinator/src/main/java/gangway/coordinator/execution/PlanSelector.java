@@ -204,6 +204,10 @@ final class PlanSelector {
         return plan == null ? 0 : HEAP_BYTES_PER_TASK * plan.tasks().size();
     }
 
+    long getWrittenTableId() {
+        return PlannedStatement.getWrittenTableId(requireNonNull(plan));
+    }
+
     long getDeletedTableId() {
         PlanNode.TableWrite write = requireNonNull(plan).findWrite();
         return write == null || write.operation() == PlanNode.TableWrite.Operation.INSERT

@@ -76,7 +76,12 @@ final class PlannedStatement implements ReplanPolicy.Planner {
 
     /** Returns the request for a ticket with the current plan. */
     QueryRequest createRequest() {
-        return specification.request().withDeletedTableId(getDeletedTableId());
+        return specification.request().withDeletedTableId(getDeletedTableId()).withWrittenTableId(getWrittenTableId());
+    }
+
+    /** Returns the table whose rows the current plan changes, or 0. */
+    long getWrittenTableId() {
+        return plans == null || specification.isCompaction() ? 0 : plans.getWrittenTableId();
     }
 
     /** Returns the table from which the current plan may delete rows, or 0. */

@@ -225,6 +225,10 @@ final class QueryExecution {
         }
     }
 
+    long getWrittenTableId() {
+        return statement.getWrittenTableId();
+    }
+
     private boolean updateDeletedTable(Grant grant) {
         return ticket.updateDeletedTable(grant, statement.getDeletedTableId());
     }

@@ -34,6 +34,7 @@ public final class QueryProfiles {
     record ProfileReply(@Nullable QueryProfile profile) {}
 
     private final RpcEndpoint endpoint;
+    private final Supplier<Stream<QueryExecution>> executions;
     private final RateLimiter retentionLimiter = RateLimiter.create(MAX_RETAINED_PER_SECOND);
     private final Cache<Long, QueryProfile> retainedByTicketId = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -45,14 +46,19 @@ public final class QueryProfiles {
 
     QueryProfiles(RpcEndpoint endpoint, Supplier<Stream<QueryExecution>> executions) {
         this.endpoint = endpoint;
+        this.executions = executions;
         endpoint.onBlockingRequest(
-                ProfileRequest.class,
-                (_, request) -> new ProfileReply(executions
-                        .get()
-                        .filter(execution -> execution.getTicketId() == request.ticketId())
-                        .flatMap(execution -> Blocking.awaitFuture(execution.fetchProfile()).stream())
-                        .findFirst()
-                        .orElseGet(() -> retainedByTicketId.getIfPresent(request.ticketId()))));
+                ProfileRequest.class, (_, request) -> new ProfileReply(findLocalProfile(request.ticketId())));
+    }
+
+    /** Like {@link #fetchProfile}, for a ticket of this coordinator. */
+    public @Nullable QueryProfile findLocalProfile(long ticketId) {
+        return executions
+                .get()
+                .filter(execution -> execution.getTicketId() == ticketId)
+                .flatMap(execution -> Blocking.awaitFuture(execution.fetchProfile()).stream())
+                .findFirst()
+                .orElseGet(() -> retainedByTicketId.getIfPresent(ticketId));
     }
 
     /** Blocks. Returns null if the ticket has no profile, or its coordinator does not answer in time. */

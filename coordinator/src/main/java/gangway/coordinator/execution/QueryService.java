@@ -19,6 +19,7 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.cluster.TicketHandover;
@@ -158,6 +159,18 @@ public final class QueryService implements AutoCloseable {
         long queryId = services.controlPlane().allocateQueryId();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
+        // A snapshot cannot write the new layout, so its wait would end in a conflict.
+        CompletableFuture<?> pause = specification.transaction().snapshot() != null
+                ? null
+                : services.controlPlane()
+                        .getWritePauses()
+                        .findPauseOfWrite(
+                                execution.getWrittenTableId(),
+                                specification.transaction().changes());
+        if (pause != null) {
+            Blocking.awaitFuture(pause);
+            demand = execution.planDemand();
+        }
 
         mailboxesByQueryId.put(queryId, mailbox);
         submissionCount.incrementAndGet();

@@ -109,6 +109,13 @@ public record QuerySpecification(
     /** The work of a detached statement that has to be analyzed before it is planned or run. */
     record UnanalyzedWork() implements Work {}
 
+    /** Specifies a write that the cluster makes for no user. */
+    public static QuerySpecification createInternal(
+            QueryRequest request, TransactionView transaction, Work work, Authorization authorization) {
+        return new QuerySpecification(
+                request, SessionValues.DEFAULT, List.of(), List.of(), transaction, 0, work, authorization, null);
+    }
+
     static QuerySpecification createUnanalyzed(QueryRequest request, long timeoutMillis) {
         return new QuerySpecification(
                 request.toDetached(),
@@ -197,6 +204,13 @@ public record QuerySpecification(
         return work instanceof DistributedWork distributed
                         && distributed.planner() instanceof CompactionPlanner(CompactionJob job)
                 ? job
+                : null;
+    }
+
+    @Nullable
+    CopyPassPlanner findCopyPassPlanner() {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof CopyPassPlanner planner
+                ? planner
                 : null;
     }
 

@@ -60,6 +60,7 @@ final class StartMessages {
     private final DistributedPlan plan;
     private final Catalog catalog;
     private final boolean hasInput;
+    private final @Nullable CopyPassPlanner copy;
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
@@ -88,6 +89,7 @@ final class StartMessages {
         this.plan = plan;
         this.catalog = catalog;
         this.hasInput = hasInput;
+        copy = specification.findCopyPassPlanner();
         for (Stage stage : plan.stages()) {
             TaskStreams[] streams = new TaskStreams[stage.workers().length];
             Arrays.setAll(streams, _ -> new TaskStreams());
@@ -131,7 +133,7 @@ final class StartMessages {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
         }
         byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(
-                Lists.transform(plan.stages(), Stage::root),
+                Lists.transform(plan.stages(), stage -> copy == null ? stage.root() : copy.bindRoot(stage.root())),
                 specification.session(),
                 specification.findMergeKeyColumnIds()));
         List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
@@ -190,6 +192,10 @@ final class StartMessages {
     private TaskAssignment bindTask(Task task) {
         List<TaskAssignment.ShardScan> scans = new ArrayList<>(task.scans().size());
         for (ScanAssignment scan : task.scans()) {
+            if (copy != null) {
+                scans.add(copy.bindScan(scan));
+                continue;
+            }
             Table table = catalog.getTable(scan.tableId());
             List<long[]> writeIds = new ArrayList<>(scan.shards().length);
             for (int shard : scan.shards()) {
@@ -197,7 +203,8 @@ final class StartMessages {
             }
             boolean isCacheable =
                     table.definition().isReplicated() || table.writes().getRowCount() <= MAX_CACHED_TABLE_ROW_COUNT;
-            scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds, isCacheable));
+            scans.add(new TaskAssignment.ShardScan(
+                    scan.scanId(), scan.shards(), writeIds, isCacheable, /* deletingWriteIds= */ null));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());

@@ -21,6 +21,9 @@ public record TransactionCommit(
         @Nullable RequestRecord request) {
     /** Completes with a catalog that includes the commit. The caller gives up {@link #writeIds}: any failure aborts them. */
     public CompletableFuture<Catalog> sendCommit(ControlPlane controlPlane) {
-        return controlPlane.commitTransaction(changes, writeIds, request);
+        CompletableFuture<?> pause = controlPlane.getWritePauses().findPauseOfCommit(changes);
+        return pause == null
+                ? controlPlane.commitTransaction(changes, writeIds, request)
+                : pause.thenCompose(_ -> controlPlane.commitTransaction(changes, writeIds, request));
     }
 }

@@ -236,7 +236,8 @@ final class TicketClient {
                 identity.isAdministrator(),
                 session.getLatestStatement().transactionTimeMicros(),
                 session.getLatestStatement().timeMicros(),
-                requestId == null || isWrite ? 0 : hashContext(view, types, literalSession));
+                requestId == null || isWrite ? 0 : hashContext(view, types, literalSession),
+                /* writtenTableId= */ 0);
     }
 
     /** The resolved search path includes the session's temporary schema, if it has one. */

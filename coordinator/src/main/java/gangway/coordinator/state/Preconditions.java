@@ -132,6 +132,7 @@ public final class Preconditions {
             case CatalogChange.CreateTeam _, CatalogChange.DrainWorker _, CatalogChange.DropWorker _ -> {}
             case CatalogChange.AppendWrite _,
                     CatalogChange.RequireUnchanged _,
+                    CatalogChange.LayoutStep _,
                     CatalogChange.TrimHistory _,
                     CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,

@@ -74,7 +74,8 @@ public final class SystemTables {
                 tables.createTeams(),
                 tables.createTeamUsage(),
                 tables.createNodes(),
-                tables.createShards());
+                tables.createShards(),
+                LayoutChangesTable.createTable(tables.reader));
     }
 
     private VirtualTable<ReservationRow> createReservations() {
@@ -315,7 +316,8 @@ public final class SystemTables {
 
     private static List<ShardRow> listRecoveringReplicasOfDroppedTables(Catalog catalog) {
         List<ShardRow> rows = new ArrayList<>();
-        for (StoredTable table : StoredTable.listDroppedTablesAfter(catalog, Long.MIN_VALUE)) {
+        for (StoredTable table : FluentIterable.from(StoredTable.listDroppedTableIdsAfter(catalog, Long.MIN_VALUE))
+                .transformAndConcat(tableId -> StoredTable.listViews(catalog, tableId))) {
             for (int shardIndex = 0; shardIndex < table.group().shards().size(); shardIndex++) {
                 Shard shard = new Shard(List.of(), table.listReplicas(shardIndex));
                 for (Replica replica : shard.replicas()) {

@@ -111,7 +111,7 @@ public final class TicketsTable {
                 : reader.listUnfinishedTickets(request.identity());
     }
 
-    private static @Nullable Long convertToTimestamp(long epochMillis) {
+    static @Nullable Long convertToTimestamp(long epochMillis) {
         return convertZeroToNull(TimeUnit.MILLISECONDS.toMicros(epochMillis));
     }
 

@@ -91,4 +91,14 @@ public record TableDefinition(
     public boolean hasColumnTypes(Map<Integer, DataType> typesByColumnId) {
         return getTypesByColumnId().entrySet().containsAll(typesByColumnId.entrySet());
     }
+
+    /** Returns the next version, which has {@code newDistribution}. */
+    public TableDefinition applyDistribution(Distribution newDistribution) {
+        return new TableDefinition(id, name, columns, newDistribution, schemaVersion + 1, nextColumnId, clusterKeys);
+    }
+
+    /** Returns this definition under another id and name. */
+    public TableDefinition withIdentity(long newId, QualifiedName newName) {
+        return new TableDefinition(newId, newName, columns, distribution, schemaVersion, nextColumnId, clusterKeys);
+    }
 }

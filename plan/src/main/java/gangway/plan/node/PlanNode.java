@@ -296,6 +296,11 @@ public sealed interface PlanNode {
             return operation == Operation.DELETE ? 0 : table.columns().size();
         }
 
+        /** Returns whether the shard of each inserted row is followed by its id, as in a compaction or a layout change. */
+        public boolean storesRowIds() {
+            return operation == Operation.INSERT && input.getOutputTypes().size() > getShardColumn() + 1;
+        }
+
         @Override
         public List<DataType> getOutputTypes() {
             return List.of();

@@ -103,9 +103,19 @@ public final class StageScheduler {
                 .plan();
     }
 
+    /** Schedules a write whose last stage assigns the shards itself. */
+    public DistributedPlan scheduleAssignedRows(BoundPlan plan, WriteTemplate write) {
+        addTable(write.table(), write.table()::equals);
+        return requireNonNull(scheduleWriteStages(plan, WriteStages.createForAssignedRows(plan, write)))
+                .plan();
+    }
+
     private @Nullable Schedule scheduleWrite(BoundPlan plan, WriteTemplate write, BitSet insertedShards) {
         addTable(write.table(), write.table()::equals);
-        WriteStages writeStages = WriteStages.create(plan, write, insertedShards, layout);
+        return scheduleWriteStages(plan, WriteStages.create(plan, write, insertedShards, layout));
+    }
+
+    private @Nullable Schedule scheduleWriteStages(BoundPlan plan, WriteStages writeStages) {
         plan.stages().subList(0, plan.stages().size() - 1).forEach(stage -> addDraft(stage, plan));
         writeStages.stages().forEach(stage -> addDraft(stage, plan));
         drafts.getLast().accesses.add(writeStages.access());

@@ -17,6 +17,7 @@ import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Expand;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.plan.node.ShardRule;
+import gangway.planner.scan.ShardPruner;
 import gangway.planner.template.BoundPlan;
 import gangway.planner.template.BoundScan;
 import gangway.planner.template.StageTemplate;
@@ -66,6 +67,16 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
             rows = splitUpdates(rows, write);
         }
         return new WriteStages(createStages(plan, rows, write), new ShardAccess(ShardAccess.WRITE, table, shards));
+    }
+
+    /** Extends the last stage of {@code plan}, whose rows already have the layout of the writer's input. */
+    static WriteStages createForAssignedRows(BoundPlan plan, WriteTemplate write) {
+        return new WriteStages(
+                createStages(plan, plan.stages().getLast().root(), write),
+                new ShardAccess(
+                        ShardAccess.WRITE,
+                        write.table(),
+                        ShardPruner.getAllShards(write.table().getShardCount())));
     }
 
     private static List<StageTemplate> createStages(BoundPlan plan, PlanNode rows, WriteTemplate write) {

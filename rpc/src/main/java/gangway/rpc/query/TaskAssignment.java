@@ -3,6 +3,7 @@ package gangway.rpc.query;
 import gangway.plan.Partitioning;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stage on one worker, bound to the catalog version of the grant.
@@ -44,6 +45,12 @@ public record TaskAssignment(
      * The shards of one table scan, and for each the writes that the query sees, in commit order.
      *
      * @param isCacheable whether the table is replicated or small, so that workers may cache its hash tables
+     * @param deletingWriteIds if not null, the scan emits only the rows that these later writes of each shard delete
      */
-    public record ShardScan(int scanId, int[] shards, List<long[]> writeIds, boolean isCacheable) {}
+    public record ShardScan(
+            int scanId,
+            int[] shards,
+            List<long[]> writeIds,
+            boolean isCacheable,
+            @Nullable List<long[]> deletingWriteIds) {}
 }

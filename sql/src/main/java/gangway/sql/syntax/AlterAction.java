@@ -28,5 +28,11 @@ public sealed interface AlterAction {
     /** {@code CLUSTER BY} or, without items, {@code SET WITHOUT CLUSTER}. */
     record ClusterBy(List<SchemaStatement.ClusterItem> items) implements AlterAction {}
 
+    /** {@code SET (name = value, ...)}. */
+    record SetOptions(List<Option> options) implements AlterAction {}
+
+    /** {@code SET DISTRIBUTED BY (...)} or, without columns, {@code REPLICATED} or {@code RANDOMLY}. */
+    record SetDistribution(List<String> columnNames, boolean isReplicated) implements AlterAction {}
+
     record AddConstraint(SchemaStatement.Constraint constraint) implements AlterAction {}
 }

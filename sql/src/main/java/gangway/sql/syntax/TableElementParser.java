@@ -161,6 +161,15 @@ final class TableElementParser {
         if (tokens.accept("set", "without", "cluster")) {
             return new AlterAction.ClusterBy(List.of());
         }
+        if (tokens.accept("set", "distributed")) {
+            String method = tokens.expectAny("by", "replicated", "randomly");
+            return new AlterAction.SetDistribution(
+                    method.equals("by") ? tokens.parseColumnNames() : List.of(), method.equals("replicated"));
+        }
+        if (tokens.isAt("set", "(")) {
+            tokens.expect("set");
+            return new AlterAction.SetOptions(tokens.parseOptions());
+        }
         if (tokens.accept("rename", "to")) {
             return new Rename(tokens.parseIdentifier());
         }

@@ -62,12 +62,16 @@ final class ScanSource implements BatchSource {
             shards.add(new ShardVersion(
                     assignment.shards()[index], assignment.writeIds().get(index)));
         }
-        scan = store.openScan(
-                node.tableId(),
-                shards,
-                List.copyOf(Lists.transform(node.columns(), ScanSource::convertColumn)),
-                List.copyOf(Lists.transform(
-                        node.domains(), domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))));
+        List<StoredColumn> columns = List.copyOf(Lists.transform(node.columns(), ScanSource::convertColumn));
+        scan = assignment.deletingWriteIds() != null
+                ? store.openScanOfDeletedRows(node.tableId(), shards, assignment.deletingWriteIds(), columns)
+                : store.openScan(
+                        node.tableId(),
+                        shards,
+                        columns,
+                        List.copyOf(Lists.transform(
+                                node.domains(),
+                                domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))));
         scannedShards = new ScanAssignment(node.scanId(), node.tableId(), assignment.shards());
     }
 

@@ -44,6 +44,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final List<ColumnDefinition> columns;
     private final boolean isCompaction;
     private final boolean isRestore;
+    private final boolean storesRowIds;
     private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
     private final Runnable checkpoint;
@@ -77,11 +78,12 @@ final class TableWriter implements BatchSink, AutoCloseable {
         this.checkpoint = checkpoint;
         isCompaction = assignment.isCompaction();
         isRestore = assignment.isRestore();
+        storesRowIds = node.storesRowIds();
         this.query = query;
         this.services = services;
         columns = node.table().columns();
         columns.forEach(column -> storedColumns.add(new StoredColumn(column.id(), column.type())));
-        if (isCompaction) {
+        if (storesRowIds) {
             storedColumns.addAll(List.of(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX));
         }
         statistics = columns.stream()
@@ -112,8 +114,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (rows.rowCount() == 0) {
             return;
         }
-        // A compaction also copies rows that another segment deletes, and those may precede a constraint.
-        if (!isCompaction) {
+        // A copy includes rows that another segment deletes, and those may precede a constraint.
+        if (!storesRowIds) {
             node.table().checkNotNullConstraints(rows);
         }
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
@@ -205,7 +207,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Groups {@code rows} by shard with a counting sort, which keeps their order. */
     private void insertRows(Batch rows) {
-        if (!isCompaction && !isRestore) {
+        if (!storesRowIds && !isRestore) {
             BatchSizes.checkStoredRows(rows);
         }
         long[] shards = getLongs(rows, node.getShardColumn());
@@ -219,7 +221,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             selection[rowOffsetsByShard[(int) shards[rowIndex]]++] = rowIndex;
         }
-        Batch storedRows = isCompaction ? removeShardColumn(rows) : rows;
+        Batch storedRows = storesRowIds ? removeShardColumn(rows) : rows;
         int startOffset = 0;
         for (int shard = 0; startOffset < rows.rowCount(); shard++) {
             int endOffset = rowOffsetsByShard[shard];

@@ -1,0 +1,60 @@
+package gangway.control.catalog;
+
+import gangway.columnar.ErrorKind;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+
+/** Decides which layout changes are allowed. */
+public final class LayoutRules {
+    private static final long MIN_INTERVAL_MILLIS = 10_000;
+    private static final long MIN_INTERVAL_AFTER_FAILURE_MILLIS = 60_000;
+    private static final long MAX_INTERVAL_MILLIS = 3_600_000;
+
+    /** Automatic changes of a table run for at most about the inverse of this fraction of the time. */
+    private static final int INTERVAL_TO_DURATION_RATIO = 10;
+
+    private LayoutRules() {}
+
+    /** Returns whether the table's latest layout change, if it has one, finished long enough before {@code timeMillis}. */
+    public static boolean allowsAutomaticChange(Table table, long timeMillis) {
+        LayoutChange change = table.layoutChange();
+        if (change == null) {
+            return true;
+        }
+        LayoutChange.Outcome outcome = change.outcome();
+        return outcome != null
+                && timeMillis - outcome.timeMillis()
+                        >= Math.clamp(
+                                INTERVAL_TO_DURATION_RATIO
+                                        * (outcome.timeMillis()
+                                                - change.request().timeMillis()),
+                                outcome.error() == null ? MIN_INTERVAL_MILLIS : MIN_INTERVAL_AFTER_FAILURE_MILLIS,
+                                MAX_INTERVAL_MILLIS);
+    }
+
+    /** Throws unless {@code table} can have the layout {@code target}. */
+    public static void checkTarget(TableDefinition table, Distribution target) {
+        for (int columnId : target.listShardColumnIds()) {
+            if (table.getColumnIndex(columnId) < 0) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "a column of the new layout of table %s was dropped or converted".formatted(table.name()));
+            }
+        }
+    }
+
+    public static SqlException createOutdatedCopyError(Table table) {
+        return new SqlException(new SqlError(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "table %s has a write that its layout change has not copied"
+                                .formatted(table.definition().name()))
+                .withKind(ErrorKind.OUTDATED_COPY));
+    }
+
+    public static SqlException createRemovedFilesError(TableDefinition table) {
+        return WriteValidator.createConflict("removal of the files of table " + table.name());
+    }
+}
