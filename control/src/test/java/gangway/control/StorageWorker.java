@@ -105,7 +105,7 @@ final class StorageWorker implements FileStore {
     }
 
     @Override
-    public boolean copyFile(FileId file, String sourceAddress) {
+    public boolean copyFile(FileId file, String sourceAddress, boolean isUrgent) {
         StorageWorker source = fixture.storageWorkers.get(sourceAddress);
         return !isDiskFull && source != null && source.hasFile(file) && files.add(file);
     }

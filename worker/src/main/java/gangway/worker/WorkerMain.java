@@ -8,6 +8,7 @@ import gangway.node.options.StartupException;
 import gangway.worker.heap.OldGenerationLimiter;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -38,6 +39,14 @@ public final class WorkerMain extends NodeCommand {
             description = "Memory for queries. Default: half of the heap.")
     private long memoryBytes = Runtime.getRuntime().maxMemory() / 2;
 
+    @Option(
+            names = "--rack",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "The machines that may fail together with this one. A shard's replicas go to different racks.")
+    private @Nullable String rack;
+
     @Option(names = "--audit", description = "Appends each reservation to reservations.jsonl.")
     private boolean writesAuditLog;
 
@@ -54,8 +63,8 @@ public final class WorkerMain extends NodeCommand {
 
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
-        WorkerOptions options =
-                new WorkerOptions(threadCapacity, coreCount, memoryBytes, writesAuditLog, plannedStop.getTimeout());
+        WorkerOptions options = new WorkerOptions(
+                threadCapacity, coreCount, memoryBytes, writesAuditLog, plannedStop.getTimeout(), rack);
         long heapBytes = Runtime.getRuntime().maxMemory();
         if (memoryBytes > heapBytes) {
             throw new StartupException(

@@ -77,8 +77,8 @@ public final class WorkerNode implements AutoCloseable {
                 endpoint,
                 store,
                 new SegmentLimit(store, config.name(), Runtime.getRuntime().maxMemory()));
-        maintenance =
-                new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation, this::mayReadTable);
+        maintenance = new ReplicaMaintenance(
+                endpoint, store, transfer, this::requestReconciliation, this::mayReadTable, this::hasQueries);
 
         InventoryFile inventory = new InventoryFile(directory.resolve("inventory"));
         WorkerIdentity identity = new WorkerIdentity(
@@ -88,7 +88,8 @@ public final class WorkerNode implements AutoCloseable {
                         config.advertisedHost(),
                         options.threadCapacity(),
                         options.coreCount())
-                .withIntactBootId(inventory.findIntactBootId(store.listSegments(), store::verifySegment));
+                .withIntactBootId(inventory.findIntactBootId(store.listSegments(), store::verifySegment))
+                .withRack(options.rack());
         PositionFile positionFile = new PositionFile(directory.resolve("position"));
         WorkerController controller = new WorkerController(
                 identity,
@@ -195,6 +196,10 @@ public final class WorkerNode implements AutoCloseable {
 
     private void requestReconciliation(long tableId) {
         queries.requestReconciliation(tableId);
+    }
+
+    private boolean hasQueries() {
+        return !queries.isIdle(Duration.ZERO);
     }
 
     private boolean mayReadTable(long grantIndex, long tableId) {

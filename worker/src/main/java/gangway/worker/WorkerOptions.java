@@ -2,6 +2,8 @@ package gangway.worker;
 
 import gangway.node.options.StartupException;
 import java.time.Duration;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a worker.
@@ -10,13 +12,26 @@ import java.time.Duration;
  * @param coreCount the most drivers that run at once
  * @param memoryBytes the heap memory for operators and exchange buffers
  * @param writesAuditLog whether reservations are appended to {@code reservations.jsonl}
+ * @param rack null if the worker names none
  */
 public record WorkerOptions(
-        int threadCapacity, int coreCount, long memoryBytes, boolean writesAuditLog, Duration stopTimeout) {
+        int threadCapacity,
+        int coreCount,
+        long memoryBytes,
+        boolean writesAuditLog,
+        Duration stopTimeout,
+        @Nullable String rack) {
+    private static final Pattern RACK_PATTERN = Pattern.compile("[A-Za-z0-9._/-]{1,63}");
+
     public WorkerOptions {
         if (threadCapacity < 1 || coreCount < 1 || memoryBytes < 1) {
             throw new StartupException("--threads, --cores and --memory must be positive, got %s, %s and %s"
                     .formatted(threadCapacity, coreCount, memoryBytes));
+        }
+        if (rack != null && !RACK_PATTERN.matcher(rack).matches()) {
+            throw new StartupException(
+                    "--rack must have 1 to 63 ASCII letters, digits or the characters . _ / -, got \"%s\""
+                            .formatted(rack));
         }
     }
 }

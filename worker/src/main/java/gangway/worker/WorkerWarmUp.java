@@ -99,7 +99,8 @@ final class WorkerWarmUp implements AutoCloseable {
                             options.coreCount(),
                             MEMORY_BYTES,
                             /* writesAuditLog= */ false,
-                            Duration.ZERO),
+                            Duration.ZERO,
+                            /* rack= */ null),
                     scheduler);
             List<QueryReport> writeReports = new ArrayList<>();
             for (WarmUpScript.Statement write :

@@ -70,8 +70,8 @@ final class ClassCaches {
         Path trainingDirectory = Files.createTempDirectory(directory, "training");
         List<String> recordingNames = Lists.transform(CACHED_ROLES, role -> role + "-0");
         LocalCluster cluster = new LocalCluster(trainingDirectory);
-        ClusterSettings settings =
-                new ClusterSettings(1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false, false);
+        ClusterSettings settings = new ClusterSettings(
+                1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false, false, null);
         ClusterFile nodes = cluster.startNodes(
                 settings,
                 node -> recordingNames.contains(node.name())

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workerMemoryBytes each worker's memory for queries, or null to derive it from the machine's memory
  * @param pinWorkers whether each worker has its own cores, as {@link CoreAssignment} divides them
+ * @param rackCount the number of racks to which the workers are assigned in turn, or null if they name none
  */
 public record ClusterSettings(
         int managerCount,
@@ -20,8 +21,9 @@ public record ClusterSettings(
         int workerThreads,
         @Nullable Long workerMemoryBytes,
         boolean audit,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean pinWorkers) {
-    public static final ClusterSettings DEFAULT = new ClusterSettings(3, 2, 4, 5430, 256, null, false, false);
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean pinWorkers,
+        @Nullable Integer rackCount) {
+    public static final ClusterSettings DEFAULT = new ClusterSettings(3, 2, 4, 5430, 256, null, false, false, null);
 
     private static final int MAX_PORT = 65_535;
 
@@ -34,6 +36,9 @@ public record ClusterSettings(
         requirePositive("--worker-threads", workerThreads);
         if (workerMemoryBytes != null) {
             requirePositive("--worker-memory", workerMemoryBytes);
+        }
+        if (rackCount != null) {
+            requirePositive("--racks", rackCount);
         }
         long portCount = 3L * coordinatorCount + managerCount + workerCount;
         if (basePort + portCount - 1 > MAX_PORT) {

@@ -48,9 +48,13 @@ final class NodeCommandLine {
         CoreAssignment assignment =
                 CoreAssignment.divideAllowedCores(cluster.settings().workerCount());
         return node.role() == NodeRole.WORKER
-                ? assignment.getWorkerCores(Lists.transform(cluster.listNodes(NodeRole.WORKER), LocalNode::name)
-                        .indexOf(node.name()))
+                ? assignment.getWorkerCores(getWorkerIndex(cluster, node))
                 : assignment.getSharedCores();
+    }
+
+    private static int getWorkerIndex(ClusterFile cluster, LocalNode worker) {
+        return Lists.transform(cluster.listNodes(NodeRole.WORKER), LocalNode::name)
+                .indexOf(worker.name());
     }
 
     static List<String> buildCommand(ClusterFile cluster, LocalNode node, List<String> extraJvmOptions)
@@ -152,6 +156,9 @@ final class NodeCommandLine {
                     "--cores",
                     pinnedCores.isEmpty() ? NodeResources.computeDriverCount(settings, machine) : pinnedCores.size());
             addWords("--memory", requireNonNullElse(settings.workerMemoryBytes(), resources.getQueryMemoryBytes()));
+            if (settings.rackCount() != null) {
+                addWords("--rack", "rack-" + getWorkerIndex(cluster, node) % settings.rackCount());
+            }
             if (settings.audit()) {
                 addWords("--audit");
             }

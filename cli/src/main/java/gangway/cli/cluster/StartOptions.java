@@ -55,6 +55,13 @@ final class StartOptions {
     @Nullable
     Boolean pinWorkers;
 
+    @Option(
+            names = "--racks",
+            paramLabel = "COUNT",
+            description = "Puts worker i in rack-<i mod COUNT> when it next starts. Default: no racks.")
+    @Nullable
+    Integer rackCount;
+
     ClusterSettings createSettings() {
         return overrideSettings(ClusterSettings.DEFAULT);
     }
@@ -70,7 +77,8 @@ final class StartOptions {
                 requested.workerThreads(),
                 requested.workerMemoryBytes(),
                 requested.audit(),
-                requested.pinWorkers());
+                requested.pinWorkers(),
+                requested.rackCount());
         if (!effective.equals(requested)) {
             warningSink.accept(
                     "gangway: the existing cluster keeps --managers %s --coordinators %s --workers %s --base-port %s"
@@ -92,6 +100,7 @@ final class StartOptions {
                 requireNonNullElse(workerThreads, base.workerThreads()),
                 workerMemoryBytes == null ? base.workerMemoryBytes() : workerMemoryBytes,
                 requireNonNullElse(audit, base.audit()),
-                requireNonNullElse(pinWorkers, base.pinWorkers()));
+                requireNonNullElse(pinWorkers, base.pinWorkers()),
+                rackCount == null ? base.rackCount() : rackCount);
     }
 }

@@ -72,7 +72,8 @@ public final class DemoCommand implements Callable<Integer> {
                 defaults.workerThreads(),
                 workerMemoryBytes,
                 defaults.audit(),
-                defaults.pinWorkers());
+                defaults.pinWorkers(),
+                defaults.rackCount());
         System.out.printf(
                 "Starting %s managers, %s coordinators and %s workers in %s%n",
                 settings.managerCount(), settings.coordinatorCount(), WORKER_COUNT, directory);

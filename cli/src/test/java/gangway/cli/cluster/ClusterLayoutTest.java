@@ -57,7 +57,7 @@ final class ClusterLayoutTest {
 
     @Test
     void refusesInvalidManagerCountBeforeItIsStored() {
-        assertThatThrownBy(() -> new ClusterSettings(4, 1, 1, 5430, 256, null, false, false))
+        assertThatThrownBy(() -> new ClusterSettings(4, 1, 1, 5430, 256, null, false, false, null))
                 .hasMessageEndingWith("2 or an odd number of managers, got 4");
     }
 
@@ -109,6 +109,6 @@ final class ClusterLayoutTest {
     }
 
     private static ClusterSettings createSettings(int coordinatorCount, int workerCount) {
-        return new ClusterSettings(3, coordinatorCount, workerCount, 5430, 256, null, false, false);
+        return new ClusterSettings(3, coordinatorCount, workerCount, 5430, 256, null, false, false, null);
     }
 }

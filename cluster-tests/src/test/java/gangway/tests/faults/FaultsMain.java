@@ -14,6 +14,8 @@ import picocli.CommandLine.ScopeType;
             RandomFaultsCommand.class,
             ReclaimCommand.class,
             PeakFailureCommand.class,
+            RackFaultsCommand.class,
+            RackPeakCommand.class,
             CongestionCommand.class,
             SoakCommand.class,
             RecordCommand.class,

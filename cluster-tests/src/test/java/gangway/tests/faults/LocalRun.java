@@ -31,7 +31,13 @@ final class LocalRun {
 
     static CheckReport runAndCheck(
             RunOptions options, int managerCount, Consumer<Workload> addClients, Scenario scenario) throws Exception {
-        ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, WORKER_COUNT, WORKER_THREADS, JVM_OPTIONS);
+        return runAndCheck(options, managerCount, WORKER_COUNT, addClients, scenario);
+    }
+
+    static CheckReport runAndCheck(
+            RunOptions options, int managerCount, int workerCount, Consumer<Workload> addClients, Scenario scenario)
+            throws Exception {
+        ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, workerCount, WORKER_THREADS, JVM_OPTIONS);
         try (HistoryFile history = new HistoryFile(options.directory);
                 ProcessCluster cluster = new ProcessCluster(options.directory, shape)) {
             cluster.startNodes();

@@ -84,8 +84,8 @@ final class PeakFailureCommand implements Callable<Integer> {
     }
 
     /** Replays the trace, and runs {@code fault} when a quarter of the queries have finished. */
-    private double measureP99Millis(
-            String label, ClusterEndpoints endpoints, MonthEndClose workload, AnswerChecker answers, Runnable fault)
+    static ReplayReport replayClose(
+            ClusterEndpoints endpoints, MonthEndClose workload, AnswerChecker answers, Runnable fault)
             throws Exception {
         int queryCount = workload.trace().size();
         ProgressListener trigger = (_, completedCount, totalCount) -> {
@@ -93,13 +93,19 @@ final class PeakFailureCommand implements Callable<Integer> {
                 fault.run();
             }
         };
-        ReplayReport report = ReplayReport.checkOutcomes(
+        return ReplayReport.checkOutcomes(
                 TraceReplayer.replayTrace(
                         workload.trace(),
                         (client, team) -> endpoints.openConnection(
                                 client % endpoints.coordinators().size(), team),
                         trigger),
                 answers);
+    }
+
+    private double measureP99Millis(
+            String label, ClusterEndpoints endpoints, MonthEndClose workload, AnswerChecker answers, Runnable fault)
+            throws Exception {
+        ReplayReport report = replayClose(endpoints, workload, answers, fault);
         double p99Millis = report.getLatencyMillis(99, _ -> true);
         System.out.printf("%s: p99 %.0f ms, trace %.1f s%n", label, p99Millis, report.getElapsedSeconds());
         if (!report.isCorrect()) {

@@ -197,7 +197,7 @@ public record Catalog(
         List<Worker> readable = Arrays.stream(getReadableReplicas(table.getId(), shard))
                 .mapToObj(this::getWorker)
                 .toList();
-        List<Worker> all = getPlacement(table).get(shard).assignments().stream()
+        List<Worker> all = getPlacement(table).get(shard).listRequiredReplicas(table).stream()
                 .map(replica -> getWorker(replica.workerIndex()))
                 .toList();
         return readable.size() == 1 || (!readable.isEmpty() && !DurabilityRule.isRedundant(readable, all));

@@ -1,5 +1,8 @@
 package gangway.control.catalog;
 
+import static gangway.control.catalog.FailureDomains.countHosts;
+import static gangway.control.catalog.FailureDomains.countRacks;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.columnar.ErrorKind;
@@ -18,7 +21,7 @@ public final class DurabilityRule {
     static final int MIN_DURABLE_COUNT = 2;
 
     private static final String VIOLATION_HINT =
-            "A commit needs two in-sync replicas, on two hosts where there are two.";
+            "A commit needs two in-sync replicas, on two hosts and in two racks where there are two.";
 
     private final Table table;
     private final long writeId;
@@ -91,9 +94,10 @@ public final class DurabilityRule {
                 .filter(assignment -> !missingWorkers.contains(assignment.workerIndex()))
                 .toList();
         List<Assignment> durableInSync = filterInSync(durable, shard);
+        List<Assignment> required = placement.listRequiredReplicas(table);
         if (durable.size() >= activeWorkerCount
-                && isRedundant(listWorkers(durable), listWorkers(all))
-                && isRedundant(listWorkers(durableInSync), listWorkers(filterInSync(all, shard)))) {
+                && isRedundant(listWorkers(durable), listWorkers(required))
+                && isRedundant(listWorkers(durableInSync), listWorkers(filterInSync(required, shard)))) {
             return null;
         }
         return new SqlException(new SqlError(
@@ -109,21 +113,15 @@ public final class DurabilityRule {
                 .withKind(ErrorKind.UNDURABLE_WRITE));
     }
 
-    /** Returns whether {@code subset} has two workers on two hosts, or as many as {@code all} has. */
-    static boolean isRedundant(List<Worker> subset, List<Worker> all) {
-        return subset.size() >= Math.min(MIN_DURABLE_COUNT, all.size()) && countHosts(subset) >= countHosts(all);
+    /** Returns whether {@code subset} has two workers on two hosts in two racks, or as many as {@code all} has. */
+    public static boolean isRedundant(List<Worker> subset, List<Worker> all) {
+        return subset.size() >= Math.min(MIN_DURABLE_COUNT, all.size())
+                && countHosts(subset, MIN_DURABLE_COUNT) >= countHosts(all, MIN_DURABLE_COUNT)
+                && countRacks(subset, MIN_DURABLE_COUNT) >= countRacks(all, MIN_DURABLE_COUNT);
     }
 
     private List<Worker> listWorkers(List<Assignment> assignments) {
         return Lists.transform(assignments, assignment -> workers.get(assignment.workerIndex()));
-    }
-
-    private static long countHosts(List<Worker> workers) {
-        return workers.stream()
-                .map(worker -> worker.identity().host())
-                .distinct()
-                .limit(MIN_DURABLE_COUNT)
-                .count();
     }
 
     private List<Assignment> filterInSync(List<Assignment> assignments, int shard) {

@@ -1,7 +1,5 @@
 package gangway.control.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -16,14 +14,8 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses the group of a new table, and the workers of a new group. It runs on coordinators, never at a replay. */
@@ -55,9 +47,9 @@ final class InitialPlacement {
         if (table.isReplicated()) {
             workersByShard = List.of(listMembers(catalog.workers()));
         } else if (group != null && (group.tableCount() > 0 || !hasDeadWorker(catalog, group))) {
-            workersByShard = Lists.transform(group.shards(), ShardPlacement::getAssignedWorkers);
+            workersByShard = Lists.transform(group.shards(), ShardPlacement::getTargetWorkers);
         } else {
-            workersByShard = assignShards(catalog, table.getShardCount(), variant, interleaveHosts(candidates));
+            workersByShard = assignShards(catalog, table.getShardCount(), variant, new ReplicaRing(candidates));
         }
         return new CatalogChange.CreateTable(
                 table,
@@ -84,7 +76,7 @@ final class InitialPlacement {
         List<Worker> candidates = listCandidates(current);
         Supplier<List<List<Integer>>> workersByShard = Suppliers.memoize(() -> group.isReplicated()
                 ? List.of(listMembers(current.workers()))
-                : assignShards(current, shards.size(), /* variant= */ 0, interleaveHosts(candidates)));
+                : assignShards(current, shards.size(), /* variant= */ 0, new ReplicaRing(candidates)));
         for (int shard = 0; shard < shards.size() && !candidates.isEmpty(); shard++) {
             if (shards.get(shard).assignments().stream()
                     .noneMatch(
@@ -111,36 +103,33 @@ final class InitialPlacement {
     }
 
     /**
-     * Returns the workers of each shard. They are neighbors on {@code ring}, so that N workers have at most N replica sets, and
-     * three simultaneous losses rarely take all replicas of a shard.
+     * Returns the workers of each shard. They are a window of {@code ring}.
      *
      * <p>Each shard has its own section of the ring. The workers of a narrow group therefore have neighbors without its
      * shards, which can take over their part of wider tables' scans.
      */
-    private static List<List<Integer>> assignShards(Catalog catalog, int shardCount, int variant, List<Worker> ring) {
-        long hostCount =
-                ring.stream().map(InitialPlacement::getFailureDomain).distinct().count();
+    private static List<List<Integer>> assignShards(Catalog catalog, int shardCount, int variant, ReplicaRing ring) {
         // The sections of narrow groups start at different workers.
-        int offset = shardCount * REPLICA_COUNT < ring.size() ? (shardCount - 1 + variant) * REPLICA_COUNT : 0;
+        int offset = shardCount * REPLICA_COUNT < ring.getSize() ? (shardCount - 1 + variant) * REPLICA_COUNT : 0;
         long[] rowCountByWorker = countExpectedRows(catalog);
         Multiset<String> firstHosts = HashMultiset.create();
         // With a section length that divides the host count, equal positions in the sections would reach only a few
         // hosts.
         Comparator<List<Integer>> preference = Comparator.<List<Integer>>comparingInt(
-                        replicas -> firstHosts.count(getFailureDomain(catalog.getWorker(replicas.getFirst()))))
+                        replicas -> firstHosts.count(FailureDomains.getHost(catalog.getWorker(replicas.getFirst()))))
                 .thenComparingLong(replicas -> replicas.stream()
                         .mapToLong(worker -> rowCountByWorker[worker])
                         .sum());
         List<List<Integer>> workersByShard = new ArrayList<>();
         for (long shard = 0; shard < shardCount; shard++) {
-            int start = (int) (shard * ring.size() / shardCount);
-            int end = (int) ((shard + 1) * ring.size() / shardCount);
+            int start = (int) (shard * ring.getSize() / shardCount);
+            int end = (int) ((shard + 1) * ring.getSize() / shardCount);
             List<Integer> replicas = Collections.min(
                     IntStream.rangeClosed(start, Math.max(start, end - REPLICA_COUNT))
-                            .mapToObj(position -> selectReplicas(ring, offset + position, hostCount))
+                            .mapToObj(position -> ring.getWindow(offset + position))
                             .toList(),
                     preference);
-            firstHosts.add(getFailureDomain(catalog.getWorker(replicas.getFirst())));
+            firstHosts.add(FailureDomains.getHost(catalog.getWorker(replicas.getFirst())));
             workersByShard.add(replicas);
         }
         return workersByShard;
@@ -163,39 +152,5 @@ final class InitialPlacement {
             }
         }
         return rowCountByWorker;
-    }
-
-    /** Returns the name that workers share if they may fail together. */
-    private static String getFailureDomain(Worker worker) {
-        return worker.identity().host();
-    }
-
-    /** Orders workers so that each host's workers are evenly spaced. */
-    private static List<Worker> interleaveHosts(List<Worker> workers) {
-        Map<String, List<Worker>> workersByHost =
-                workers.stream().collect(Collectors.groupingBy(InitialPlacement::getFailureDomain));
-        Map<Integer, Double> positions = new HashMap<>();
-        for (List<Worker> hostWorkers : workersByHost.values()) {
-            for (int rank = 0; rank < hostWorkers.size(); rank++) {
-                positions.put(hostWorkers.get(rank).index(), (rank + 0.5) / hostWorkers.size());
-            }
-        }
-        return workers.stream()
-                .sorted(Comparator.<Worker>comparingDouble(worker -> requireNonNull(positions.get(worker.index())))
-                        .thenComparing(InitialPlacement::getFailureDomain))
-                .toList();
-    }
-
-    /** Takes workers from {@code startPosition} on, and repeats a host only when every host has a replica. */
-    private static List<Integer> selectReplicas(List<Worker> ring, int startPosition, long hostCount) {
-        Set<Integer> selected = new LinkedHashSet<>();
-        Set<String> hosts = new HashSet<>();
-        for (int position = startPosition; selected.size() < Math.min(REPLICA_COUNT, ring.size()); position++) {
-            Worker worker = ring.get(position % ring.size());
-            if (hosts.add(getFailureDomain(worker)) || hosts.size() == hostCount) {
-                selected.add(worker.index());
-            }
-        }
-        return List.copyOf(selected);
     }
 }

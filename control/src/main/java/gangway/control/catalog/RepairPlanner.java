@@ -1,27 +1,25 @@
 package gangway.control.catalog;
 
+import static gangway.control.catalog.InitialPlacement.REPLICA_COUNT;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.control.catalog.ReplicaDestinations.Purpose;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Decides which shards move: off lost and draining workers, onto more hosts, and onto workers that have fewer. Its cost
- * follows the shard count of the placement groups, not the table count. One instance plans one round for one group.
+ * Decides which shards move: off lost and draining workers, into more racks and hosts, and onto workers that have fewer. Its
+ * cost follows the shard count of the placement groups, not the table count. One instance plans one round for one group.
  */
 public final class RepairPlanner {
-    /** The throttle: a worker gets no further shard while it has this many replicas to copy. */
-    private static final int MAX_RECOVERING_REPLICAS_PER_WORKER = 8;
-
     private static final int MAX_CHANGES_PER_ROUND = 256;
 
     /**
@@ -31,8 +29,18 @@ public final class RepairPlanner {
      * @param silentWorkers have timed out, which is enough to replace them in a shard that accepts no writes without them
      * @param stalledWorkers are alive, but have failed to copy files for longer than a restart takes, as with a full disk
      * @param uncheckedWorkers may lack files that the catalog lists as stored, so no replica is removed in favor of theirs
+     * @param isTopologyChanging whether workers are being restarted to name their racks, so that only repairs and drains run
      */
-    public record Failures(BitSet lostWorkers, BitSet silentWorkers, BitSet stalledWorkers, BitSet uncheckedWorkers) {}
+    public record Failures(
+            BitSet lostWorkers,
+            BitSet silentWorkers,
+            BitSet stalledWorkers,
+            BitSet uncheckedWorkers,
+            boolean isTopologyChanging) {
+        public Failures(BitSet lostWorkers, BitSet silentWorkers, BitSet stalledWorkers, BitSet uncheckedWorkers) {
+            this(lostWorkers, silentWorkers, stalledWorkers, uncheckedWorkers, /* isTopologyChanging= */ false);
+        }
+    }
 
     /** One shard of a {@link PlacementGroup}. */
     public record ShardId(long groupId, int shard) {
@@ -48,31 +56,16 @@ public final class RepairPlanner {
 
     private final Catalog catalog;
     private final Failures failures;
-    private final int[] recoveringCounts;
     private final PlacementGroup group;
-    private final int[] shardCounts;
-    /** The workers that may get shards, those with the fewest first. */
-    private final NavigableSet<Integer> destinations;
+    private final ReplicaDestinations destinations;
+    /** The new assigned workers of each shard that this round changes. */
+    private final Map<Integer, List<Integer>> workersByShard = new TreeMap<>();
 
-    private final long hostCount;
-
-    private RepairPlanner(Catalog catalog, Failures failures, int[] recoveringCounts, PlacementGroup group) {
+    private RepairPlanner(Catalog catalog, Failures failures, PlacementGroup group, ReplicaDestinations destinations) {
         this.catalog = catalog;
         this.failures = failures;
-        this.recoveringCounts = recoveringCounts;
         this.group = group;
-        int[] counts = new int[catalog.workers().size()];
-        group.shards().forEach(shard -> shard.getAssignedWorkers().forEach(workerIndex -> counts[workerIndex]++));
-        shardCounts = counts;
-        long rotation = group.id();
-        destinations = new TreeSet<>(Comparator.<Integer>comparingInt(index -> counts[index])
-                .thenComparingLong(index -> Math.floorMod(index + rotation, counts.length)));
-        catalog.workers().stream()
-                .filter(worker -> worker.isAlive() && worker.isActive())
-                .map(Worker::index)
-                .filter(index -> !failures.stalledWorkers().get(index))
-                .forEach(destinations::add);
-        hostCount = countHosts(destinations);
+        this.destinations = destinations;
     }
 
     /**
@@ -84,16 +77,33 @@ public final class RepairPlanner {
         List<CatalogChange> changes = new ArrayList<>();
         List<Integer> members = InitialPlacement.listMembers(catalog.workers());
         int[] recoveringCounts = new int[catalog.workers().size()];
+        ReplicaSets usedSets = new ReplicaSets();
         for (PlacementGroup group : catalog.groups().values()) {
             for (ShardPlacement shard : group.shards()) {
+                usedSets.addSet(shard.getAssignedWorkers());
                 shard.assignments().stream()
                         .filter(replica -> hasPendingCopies(catalog, shard, replica))
                         .forEach(replica -> recoveringCounts[replica.workerIndex()]++);
             }
         }
+        List<Worker> activeWorkers =
+                catalog.workers().stream().filter(Worker::isActive).toList();
+        List<Worker> availableWorkers = activeWorkers.stream()
+                .filter(worker -> worker.isAlive() && !failures.stalledWorkers().get(worker.index()))
+                .toList();
+        // Dead workers stay on the ring, so that their shards return to the same windows.
+        List<List<Integer>> windows =
+                FailureDomains.hasNamedRack(activeWorkers) ? new ReplicaRing(activeWorkers).listWindows() : List.of();
+        ReplicaSets windowSets = new ReplicaSets();
+        windows.forEach(windowSets::addSet);
+        WindowAssigner assigner = new WindowAssigner(
+                catalog, windows, Set.copyOf(Lists.transform(availableWorkers, Worker::index))::contains);
         for (PlacementGroup group : catalog.groups().values()) {
             if (!group.isReplicated()) {
-                new RepairPlanner(catalog, failures, recoveringCounts, group).planGroup(frozenShards, changes);
+                ReplicaDestinations destinations =
+                        new ReplicaDestinations(catalog, availableWorkers, recoveringCounts, usedSets, group);
+                changes.addAll(new RepairPlanner(catalog, failures, group, destinations)
+                        .planGroup(frozenShards, assigner, windowSets));
             } else if (!group.shards().getFirst().getAssignedWorkers().equals(members)) {
                 changes.add(new CatalogChange.AssignShard(group.id(), 0, members));
             }
@@ -111,28 +121,56 @@ public final class RepairPlanner {
         return List.copyOf(changes.subList(0, Math.min(changes.size(), MAX_CHANGES_PER_ROUND)));
     }
 
-    private void planGroup(Set<ShardId> frozenShards, List<CatalogChange> changes) {
+    private List<CatalogChange> planGroup(Set<ShardId> frozenShards, WindowAssigner assigner, ReplicaSets windowSets) {
+        List<Integer> movableShards = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < group.shards().size(); shardIndex++) {
+            boolean isFrozen = frozenShards.contains(new ShardId(group.id(), shardIndex));
             ShardPlacement shard = group.shards().get(shardIndex);
-            List<Integer> current = shard.getAssignedWorkers();
-            List<Integer> assigned = new ArrayList<>(current);
-            restoreReplicaCount(assigned, failures.lostWorkers(), InitialPlacement.REPLICA_COUNT);
-            if (assigned.stream().anyMatch(index -> catalog.getWorker(index).isAlive())) {
-                restoreReplicaCount(assigned, failures.silentWorkers(), DurabilityRule.MIN_DURABLE_COUNT);
-                restoreSecondHost(assigned);
-            }
-            if (assigned.equals(current)) {
-                replaceStalledReplica(shard, assigned);
-            }
-            if (assigned.equals(current)
-                    && !frozenShards.contains(new ShardId(group.id(), shardIndex))
-                    && canMoveReplica(shard)) {
-                moveOneReplica(shard, assigned);
-            }
-            if (!assigned.equals(current)) {
-                changes.add(new CatalogChange.AssignShard(group.id(), shardIndex, List.copyOf(assigned)));
+            List<Integer> assigned = repairShard(shard, isFrozen);
+            if (!assigned.equals(shard.getAssignedWorkers())) {
+                workersByShard.put(shardIndex, assigned);
+            } else if (!isFrozen && assigned.size() <= REPLICA_COUNT && canMoveReplica(shard)) {
+                movableShards.add(shardIndex);
             }
         }
+        // Shard counts mean little until the shards have reached their windows.
+        boolean onlyDrains = failures.isTopologyChanging()
+                || moveToWindows(movableShards, assigner)
+                || balanceWithinWindows(movableShards, windowSets);
+        for (int shardIndex : movableShards) {
+            if (!workersByShard.containsKey(shardIndex)) {
+                moveOneReplica(shardIndex, onlyDrains);
+            }
+        }
+        return workersByShard.entrySet().stream()
+                .<CatalogChange>map(
+                        move -> new CatalogChange.AssignShard(group.id(), move.getKey(), List.copyOf(move.getValue())))
+                .toList();
+    }
+
+    /** Returns the shard's assigned workers after its repairs, and after the end of its current move if that is due. */
+    private List<Integer> repairShard(ShardPlacement shard, boolean isFrozen) {
+        List<Integer> current = shard.getAssignedWorkers();
+        List<Integer> assigned = new ArrayList<>(shard.getTargetWorkers());
+        if (current.size() > REPLICA_COUNT) {
+            if (!assigned.stream().allMatch(destinations::containsWorker)) {
+                replaceWorkers(assigned, current.subList(0, REPLICA_COUNT));
+            } else if (isFrozen && current.stream().noneMatch(failures.silentWorkers()::get)) {
+                return current;
+            }
+        }
+        restoreReplicaCount(assigned, failures.lostWorkers(), REPLICA_COUNT);
+        if (assigned.stream().anyMatch(index -> catalog.getWorker(index).isAlive())) {
+            restoreReplicaCount(assigned, failures.silentWorkers(), DurabilityRule.MIN_DURABLE_COUNT);
+            restoreSecondDomain(assigned);
+        }
+        if (assigned.equals(current)) {
+            replaceStalledReplica(shard, assigned);
+        }
+        if (assigned.equals(current) && !isFrozen) {
+            reinstateReturnedReplica(shard, assigned);
+        }
+        return assigned;
     }
 
     /** A lost worker that has no replacement stays assigned, because it may return with its data. */
@@ -140,30 +178,52 @@ public final class RepairPlanner {
         while (assigned.stream().filter(index -> !lostWorkers.get(index)).count() < replicaCount) {
             List<Integer> surviving =
                     assigned.stream().filter(index -> !lostWorkers.get(index)).toList();
-            Integer destination = findDestination(surviving, assigned, /* skipsThrottled= */ true);
+            Integer destination = destinations.findDestination(surviving, assigned, Purpose.REPAIR);
             if (destination == null) {
                 return;
             }
-            assigned.stream().filter(lostWorkers::get).findFirst().ifPresent(lost -> removeWorker(assigned, lost));
-            addWorker(assigned, destination);
+            replaceFailedWorker(assigned, lostWorkers, destination);
         }
     }
 
-    /** Replaces a silent worker without which a commit lacks its second host, if another host can take its replica. */
-    private void restoreSecondHost(List<Integer> assigned) {
+    /** Replaces a silent worker without which a commit lacks its second host or rack, if a further one can take its replica. */
+    private void restoreSecondDomain(List<Integer> assigned) {
         List<Integer> surviving = assigned.stream()
                 .filter(index -> !failures.silentWorkers().get(index))
                 .toList();
-        if (surviving.size() == assigned.size()
-                || DurabilityRule.isRedundant(
-                        Lists.transform(surviving, catalog::getWorker),
-                        Lists.transform(assigned, catalog::getWorker))) {
+        if (surviving.size() == assigned.size() || isRedundant(surviving, assigned)) {
             return;
         }
-        Integer destination = findDestination(surviving, assigned, /* skipsThrottled= */ true);
-        if (destination != null && surviving.stream().map(this::getHost).noneMatch(getHost(destination)::equals)) {
-            removeWorker(assigned, Iterables.find(assigned, index -> !surviving.contains(index)));
-            addWorker(assigned, destination);
+        Integer destination = destinations.findDestination(surviving, assigned, Purpose.UNBLOCK_WRITES);
+        if (destination != null
+                && isRedundant(Lists.newArrayList(Iterables.concat(surviving, List.of(destination))), assigned)) {
+            replaceFailedWorker(assigned, failures.silentWorkers(), destination);
+        }
+    }
+
+    /** Of several failed workers, it keeps those that add the most diversity, because they may return. */
+    private void replaceFailedWorker(List<Integer> assigned, BitSet failedWorkers, int destination) {
+        assigned.stream()
+                .filter(failedWorkers::get)
+                .max(Comparator.comparingInt(failed -> computeDiversityGain(assigned, failed, destination)))
+                .ifPresent(failed -> destinations.removeWorker(assigned, failed));
+        destinations.addWorker(assigned, destination);
+    }
+
+    /** Cancels a repair that has cost the shard a rack or host, once the replaced worker is back. */
+    private void reinstateReturnedReplica(ShardPlacement shard, List<Integer> assigned) {
+        for (Assignment returned : shard.assignments()) {
+            for (Assignment replacement : shard.assignments()) {
+                if (returned.isRetiring()
+                        && destinations.containsWorker(returned.workerIndex())
+                        && !replacement.isRetiring()
+                        && replacement.isCopying()
+                        && computeDiversityGain(assigned, replacement.workerIndex(), returned.workerIndex()) > 0) {
+                    destinations.removeWorker(assigned, replacement.workerIndex());
+                    destinations.addWorker(assigned, returned.workerIndex());
+                    return;
+                }
+            }
         }
     }
 
@@ -180,31 +240,73 @@ public final class RepairPlanner {
             Integer destination = shard.assignments().stream()
                     .filter(other -> other.isRetiring() && hasCheckedReplica(shard, other.workerIndex()))
                     .map(Assignment::workerIndex)
-                    .filter(destinations::contains)
+                    .filter(destinations::containsWorker)
                     .findFirst()
                     .orElse(null);
             if (destination == null) {
-                destination = findDestination(peers, assigned, /* skipsThrottled= */ true);
+                destination = destinations.findDestination(peers, assigned, Purpose.REPAIR);
             }
             if (destination != null) {
-                removeWorker(assigned, replica.workerIndex());
-                addWorker(assigned, destination);
+                destinations.removeWorker(assigned, replica.workerIndex());
+                destinations.addWorker(assigned, destination);
                 return;
             }
         }
     }
 
-    private void moveOneReplica(ShardPlacement shard, List<Integer> assigned) {
-        boolean onlyDrains = !isSettled(shard);
+    /** Moves shards that lack diversity to windows, and returns whether there are any such moves, now or later. */
+    private boolean moveToWindows(List<Integer> movableShards, WindowAssigner assigner) {
+        List<List<Integer>> targets = IntStream.range(0, group.shards().size())
+                .mapToObj(shard -> workersByShard.getOrDefault(
+                        shard, group.shards().get(shard).getTargetWorkers()))
+                .toList();
+        Map<Integer, List<Integer>> windowsByShard = assigner.assignWindows(targets, destinations.getMaxShardCount());
+        for (int shardIndex : movableShards) {
+            List<Integer> window = windowsByShard.get(shardIndex);
+            if (window != null
+                    && isSettled(group.shards().get(shardIndex))
+                    && window.stream().noneMatch(destinations::isThrottled)) {
+                moveShard(shardIndex, window);
+            }
+        }
+        return !windowsByShard.isEmpty();
+    }
+
+    /** Makes the balancing moves that turn a replica set into a window, and returns whether there were any. */
+    private boolean balanceWithinWindows(List<Integer> movableShards, ReplicaSets windowSets) {
+        boolean hasMoved = false;
+        for (int shardIndex : movableShards) {
+            ShardPlacement shard = group.shards().get(shardIndex);
+            List<Integer> assigned = shard.getAssignedWorkers();
+            if (!isSettled(shard) || windowSets.containsSet(assigned)) {
+                continue;
+            }
+            for (int source : assigned) {
+                for (int destination : windowSets.findThirdWorkers(copyWithout(assigned, source))) {
+                    if (!workersByShard.containsKey(shardIndex)
+                            && destinations.containsWorker(destination)
+                            && !destinations.isThrottled(destination)
+                            && improvesBalance(assigned, source, destination)) {
+                        moveShard(shardIndex, copyWithReplacement(assigned, source, destination));
+                        hasMoved = true;
+                    }
+                }
+            }
+        }
+        return hasMoved;
+    }
+
+    private void moveOneReplica(int shardIndex, boolean onlyDrains) {
+        ShardPlacement shard = group.shards().get(shardIndex);
+        List<Integer> assigned = shard.getAssignedWorkers();
         List<Integer> sources = new ArrayList<>(assigned);
         sources.sort(Comparator.<Integer, Boolean>comparing(
                         index -> catalog.getWorker(index).isActive())
-                .thenComparingInt(index -> -shardCounts[index]));
-        for (Integer source : sources) {
-            List<Integer> remaining = new ArrayList<>(assigned);
-            remaining.remove(/* element */ source);
+                .thenComparingInt(index -> -destinations.getShardCount(index)));
+        for (int source : sources) {
+            List<Integer> remaining = copyWithout(assigned, source);
             boolean isDraining = !catalog.getWorker(source).isActive();
-            if (onlyDrains && !isDraining) {
+            if (!isDraining && (onlyDrains || !isSettled(shard))) {
                 return;
             }
             if (isDraining
@@ -212,21 +314,72 @@ public final class RepairPlanner {
                             .filter(Worker::isActive)
                             .allMatch(worker ->
                                     remaining.contains(worker.index()) && hasCheckedReplica(shard, worker.index()))) {
-                removeWorker(assigned, source);
+                moveShard(shardIndex, remaining);
                 return;
             }
-            Integer destination = findDestination(remaining, assigned, /* skipsThrottled= */ isDraining);
-            if (destination == null) {
-                continue;
-            }
-            remaining.add(destination);
-            long hostGain = countHosts(remaining) - countHosts(assigned);
-            if (isDraining || hostGain > 0 || (hostGain == 0 && shardCounts[source] > shardCounts[destination] + 1)) {
-                removeWorker(assigned, source);
-                addWorker(assigned, destination);
+            Integer destination =
+                    destinations.findDestination(remaining, assigned, isDraining ? Purpose.REPAIR : Purpose.BALANCE);
+            if (destination != null
+                    && (isDraining
+                            || computeDiversityGain(assigned, source, destination) > 0
+                            || improvesBalance(assigned, source, destination))) {
+                moveShard(shardIndex, copyWithReplacement(assigned, source, destination));
                 return;
             }
         }
+    }
+
+    /** The move is staged if the replicas that stay would not let an earlier write commit. See {@link ShardPlacement}. */
+    private void moveShard(int shardIndex, List<Integer> target) {
+        ShardPlacement shard = group.shards().get(shardIndex);
+        List<Integer> origin = shard.getAssignedWorkers();
+        List<Integer> assigned = new ArrayList<>(origin);
+        replaceWorkers(assigned, target);
+        if (origin.size() == REPLICA_COUNT
+                && target.size() == REPLICA_COUNT
+                && origin.stream().allMatch(index -> catalog.getWorker(index).isAlive())
+                && !isRedundant(origin.stream().filter(target::contains).toList(), target)) {
+            assigned.addAll(
+                    0, origin.stream().filter(index -> !target.contains(index)).toList());
+        }
+        workersByShard.put(shardIndex, assigned);
+    }
+
+    /** Gives {@code assigned} the workers of {@code target}, with the new ones last. */
+    private void replaceWorkers(List<Integer> assigned, List<Integer> target) {
+        List.copyOf(assigned).stream()
+                .filter(index -> !target.contains(index))
+                .forEach(index -> destinations.removeWorker(assigned, index));
+        target.stream()
+                .filter(index -> !assigned.contains(index))
+                .forEach(index -> destinations.addWorker(assigned, index));
+    }
+
+    private boolean improvesBalance(List<Integer> assigned, int source, int destination) {
+        return destinations.getShardCount(source) > destinations.getShardCount(destination) + 1
+                && computeDiversityGain(assigned, source, destination) >= 0;
+    }
+
+    private int computeDiversityGain(List<Integer> assigned, int source, int destination) {
+        return FailureDomains.computeDiversity(listWorkers(copyWithReplacement(assigned, source, destination)))
+                - FailureDomains.computeDiversity(listWorkers(assigned));
+    }
+
+    private boolean isRedundant(List<Integer> subset, List<Integer> all) {
+        return DurabilityRule.isRedundant(listWorkers(subset), listWorkers(all));
+    }
+
+    private List<Worker> listWorkers(List<Integer> workerIndexes) {
+        return Lists.transform(workerIndexes, catalog::getWorker);
+    }
+
+    private static List<Integer> copyWithout(List<Integer> workerIndexes, int removedIndex) {
+        return workerIndexes.stream().filter(index -> index != removedIndex).toList();
+    }
+
+    private static List<Integer> copyWithReplacement(List<Integer> workerIndexes, int source, int destination) {
+        return Stream.concat(copyWithout(workerIndexes, source).stream(), Stream.of(destination))
+                .toList();
     }
 
     /** Returns whether the worker's replica is complete on its disk, and not only in the catalog. */
@@ -235,27 +388,6 @@ public final class RepairPlanner {
         return replica != null
                 && replica.isComplete()
                 && !failures.uncheckedWorkers().get(workerIndex);
-    }
-
-    /**
-     * Returns the least loaded worker, on a further host if there is one; null if there is none or it is throttled.
-     *
-     * @param skipsThrottled whether a worker with more shards may replace a throttled one
-     */
-    private @Nullable Integer findDestination(List<Integer> peers, List<Integer> excluded, boolean skipsThrottled) {
-        Set<String> usedHosts = peers.stream().map(this::getHost).collect(Collectors.toSet());
-        Iterable<Integer> candidates = Iterables.filter(destinations, index -> !excluded.contains(index));
-        Iterable<Integer> onFurtherHosts = Iterables.filter(candidates, index -> !usedHosts.contains(getHost(index)));
-        boolean hasFurtherHost = usedHosts.size() < hostCount && !Iterables.isEmpty(onFurtherHosts);
-        for (Integer candidate : hasFurtherHost ? onFurtherHosts : candidates) {
-            if (recoveringCounts[candidate] < MAX_RECOVERING_REPLICAS_PER_WORKER) {
-                return candidate;
-            }
-            if (!skipsThrottled) {
-                break;
-            }
-        }
-        return null;
     }
 
     /** Returns whether no move of the shard is under way, and its replicas on active workers have all files. */
@@ -292,32 +424,5 @@ public final class RepairPlanner {
             }
         }
         return false;
-    }
-
-    private void addWorker(List<Integer> assigned, Integer workerIndex) {
-        assigned.add(workerIndex);
-        recoveringCounts[workerIndex]++;
-        changeShardCount(workerIndex, 1);
-    }
-
-    private void removeWorker(List<Integer> assigned, Integer workerIndex) {
-        assigned.remove(/* element */ workerIndex);
-        changeShardCount(workerIndex, -1);
-    }
-
-    private void changeShardCount(int workerIndex, int difference) {
-        boolean isDestination = destinations.remove(workerIndex);
-        shardCounts[workerIndex] += difference;
-        if (isDestination) {
-            destinations.add(workerIndex);
-        }
-    }
-
-    private long countHosts(Collection<Integer> workerIndexes) {
-        return workerIndexes.stream().map(this::getHost).distinct().count();
-    }
-
-    private String getHost(int workerIndex) {
-        return catalog.getWorker(workerIndex).identity().host();
     }
 }

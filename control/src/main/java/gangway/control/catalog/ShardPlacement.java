@@ -8,7 +8,12 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one shard of a {@link PlacementGroup}. Retiring replicas are dropped once all others are complete. */
+/**
+ * The replicas of one shard of a {@link PlacementGroup}. Retiring replicas are dropped once all others are complete.
+ *
+ * <p>A distributed shard with more than three assigned workers is in a <i>staged move</i>. Its first three are the origin, and its
+ * last three the target. The origin stays until the writes that began before the move have ended, so that they can commit.
+ */
 public record ShardPlacement(List<Assignment> assignments) {
     public ShardPlacement {
         boolean hasRetiringReplica = false;
@@ -33,6 +38,24 @@ public record ShardPlacement(List<Assignment> assignments) {
             }
         }
         return workerIndexes;
+    }
+
+    /** Returns the assigned workers that a distributed shard has after its staged move, if it is in one. */
+    List<Integer> getTargetWorkers() {
+        List<Integer> assigned = getAssignedWorkers();
+        return assigned.subList(Math.max(0, assigned.size() - InitialPlacement.REPLICA_COUNT), assigned.size());
+    }
+
+    /** Returns the replicas whose racks and hosts a commit to {@code table} needs: all except those that a staged move has added. */
+    List<Assignment> listRequiredReplicas(Table table) {
+        if (assignments.size() <= InitialPlacement.REPLICA_COUNT
+                || table.definition().isReplicated()) {
+            return assignments;
+        }
+        List<Integer> assigned = getAssignedWorkers();
+        return assignments.stream()
+                .filter(replica -> assigned.indexOf(replica.workerIndex()) < InitialPlacement.REPLICA_COUNT)
+                .toList();
     }
 
     public @Nullable Assignment findAssignment(int workerIndex) {

@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name identifies the worker and its replicas across boots, so it must stay with the data directory
  * @param bootId a random number that the process draws when it starts
- * @param host the failure domain; workers on one machine name the same host
+ * @param host the smallest failure domain; workers on one machine name the same host
  * @param version its release; null for a boot of a release before 0.4.0
  * @param intactBootId an earlier boot of which this one has found every file, or null
+ * @param rack the failure domain above the host, or null if the worker names none
  */
 public record WorkerIdentity(
         String name,
@@ -19,12 +20,18 @@ public record WorkerIdentity(
         int threadCapacity,
         int coreCount,
         @Nullable String version,
-        @Nullable Long intactBootId) {
+        @Nullable Long intactBootId,
+        @Nullable String rack) {
     public WorkerIdentity(String name, long bootId, String address, String host, int threadCapacity, int coreCount) {
-        this(name, bootId, address, host, threadCapacity, coreCount, ReleaseVersion.CURRENT, null);
+        this(name, bootId, address, host, threadCapacity, coreCount, ReleaseVersion.CURRENT, null, null);
     }
 
     public WorkerIdentity withIntactBootId(@Nullable Long earlierBootId) {
-        return new WorkerIdentity(name, bootId, address, host, threadCapacity, coreCount, version, earlierBootId);
+        return new WorkerIdentity(name, bootId, address, host, threadCapacity, coreCount, version, earlierBootId, rack);
+    }
+
+    public WorkerIdentity withRack(@Nullable String rackName) {
+        return new WorkerIdentity(
+                name, bootId, address, host, threadCapacity, coreCount, version, intactBootId, rackName);
     }
 }

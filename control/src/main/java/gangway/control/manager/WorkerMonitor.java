@@ -36,6 +36,7 @@ final class WorkerMonitor {
     /** For each worker whose copies keep failing, the time of the first failure. */
     private final Map<Integer, Long> copyFailureStartMillis = new HashMap<>();
 
+    private final RackChanges rackChanges = new RackChanges(REPLACEMENT_TIMEOUT_MILLIS);
     private final PeerEvidence peerEvidence = new PeerEvidence();
     private final BitSet stalledWorkers = new BitSet();
     private final RepairScheduler repairs;
@@ -209,7 +210,8 @@ final class WorkerMonitor {
                 lostWorkers,
                 isOutage ? lostWorkers : silentWorkers,
                 (BitSet) stalledWorkers.clone(),
-                context.fileChecks.findUncheckedWorkers(catalog));
+                context.fileChecks.findUncheckedWorkers(catalog),
+                rackChanges.isNamingInProgress(catalog.workers(), timeMillis));
     }
 
     private void trackNewWorkers(long timeMillis) {

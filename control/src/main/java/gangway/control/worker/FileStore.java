@@ -20,8 +20,8 @@ public interface FileStore {
         return Streams.stream(files).filter(file -> !hasFile(file)).toList();
     }
 
-    /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. */
-    boolean copyFile(FileId file, String sourceAddress);
+    /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. An urgent copy does not yield to queries. */
+    boolean copyFile(FileId file, String sourceAddress, boolean isUrgent);
 
     /** Runs calls of {@link #copyFile}, in any order or concurrently, and returns when all have ended. */
     default void runCopies(List<Runnable> copies) {

@@ -128,7 +128,9 @@ public final class StorageReconciler {
 
     private void copyFile(MissingFile missing) {
         for (String source : missing.sourceAddresses()) {
-            if (store.hasFile(missing.file()) || store.copyFile(missing.file(), source)) {
+            if (store.hasFile(missing.file())
+                    || store.copyFile(
+                            missing.file(), source, missing.sourceAddresses().size() == 1)) {
                 return;
             }
         }

@@ -107,6 +107,11 @@ public final class PrometheusScrape {
                 tables,
                 TableHealth::degradedShardCount);
         addSum("shards.unavailable", "Shards without a readable replica", tables, TableHealth::unavailableShardCount);
+        addSum(
+                "shards.lacking.rack.diversity",
+                "Shards whose readable replicas are in too few racks",
+                tables,
+                TableHealth::lowDiversityShardCount);
         addSum("tables.bytes", "Size of one copy of all tables", tables, TableHealth::byteCount);
         return true;
     }

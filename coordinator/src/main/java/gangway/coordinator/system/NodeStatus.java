@@ -16,7 +16,8 @@ public record NodeStatus(
         String state,
         boolean isLeader,
         String address,
-        @Nullable String version) {
+        @Nullable String version,
+        @Nullable String rack) {
     /** Lists the managers, the coordinators, and the workers in index order. */
     public static List<NodeStatus> listNodes(ControlPlane controlPlane, ReadResult.Coordinators coordinators) {
         List<NodeStatus> nodes = new ArrayList<>();
@@ -27,7 +28,8 @@ public record NodeStatus(
                     formatLiveness(manager.isAlive()),
                     manager.isLeader(),
                     manager.address(),
-                    manager.version()));
+                    manager.version(),
+                    /* rack= */ null));
         }
         for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
             nodes.add(new NodeStatus(
@@ -38,7 +40,8 @@ public record NodeStatus(
                             : formatLiveness(coordinator.hasLease()),
                     false,
                     coordinator.identity().address(),
-                    coordinator.identity().version()));
+                    coordinator.identity().version(),
+                    /* rack= */ null));
         }
         for (Worker worker : controlPlane.getCatalog().workers()) {
             if (worker.membership() != Worker.Membership.DROPPED) {
@@ -51,7 +54,8 @@ public record NodeStatus(
                         state,
                         false,
                         worker.getAddress(),
-                        worker.identity().version()));
+                        worker.identity().version(),
+                        worker.identity().rack()));
             }
         }
         return nodes;

@@ -222,7 +222,8 @@ public final class SystemTables {
                 .withColumn("state", DataType.TEXT, NodeStatus::state)
                 .withColumn("is_leader", DataType.BOOLEAN, NodeStatus::isLeader)
                 .withColumn("address", DataType.TEXT, NodeStatus::address)
-                .withColumn("version", DataType.TEXT, NodeStatus::version);
+                .withColumn("version", DataType.TEXT, NodeStatus::version)
+                .withColumn("rack", DataType.TEXT, NodeStatus::rack);
     }
 
     private VirtualTable<ShardRow> createShards() {

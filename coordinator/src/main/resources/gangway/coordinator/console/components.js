@@ -14,6 +14,7 @@ const CLASS_NAMES_BY_STATE = {
   paused: "warning",
   draining: "warning",
   degraded: "warning",
+  "too few racks": "warning",
   unresponsive: "warning",
   failed: "bad",
   dead: "bad",

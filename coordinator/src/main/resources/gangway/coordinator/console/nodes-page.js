@@ -46,6 +46,21 @@ export function createShardStatistic(tables) {
       );
 }
 
+/** @param {TableHealth[]} tables */
+function createRackStatistic(tables) {
+  const shardCount = sumBy(tables, (table) => table.shardCount);
+  const lowDiversityCount = sumBy(tables, (table) => table.lowDiversityShardCount);
+  return createStatistic(
+    "Rack diversity",
+    `${formatCount(shardCount - lowDiversityCount)} / ${formatCount(shardCount)}`,
+    lowDiversityCount > 0 ? `${formatCount(lowDiversityCount)} in too few racks` : "all shards span the racks",
+    lowDiversityCount > 0 ? "warning" : "good",
+  );
+}
+
+/** @type {(cluster: ClusterOverview) => boolean} */
+const hasRacks = (cluster) => cluster.nodes.some((node) => node.rack);
+
 /** @type {(rowCount: number) => HTMLElement | false} */
 const createOverflowNote = (rowCount) =>
   rowCount > MAX_ROW_COUNT &&
@@ -58,14 +73,14 @@ const createOverflowNote = (rowCount) =>
  * @param {ClusterOverview} cluster
  * @param {string} filterText
  */
-function createWorkerTable({ nodes, workers }, filterText) {
-  const statesByName = new Map(nodes.filter((node) => node.role === "worker").map((node) => [node.name, node.state]));
-  const rows = workers
-    .filter((worker) => worker.name.includes(filterText) || worker.host.includes(filterText))
+function createWorkerTable(cluster, filterText) {
+  const nodesByName = new Map(cluster.nodes.filter((node) => node.role === "worker").map((node) => [node.name, node]));
+  const rows = cluster.workers
     .map((worker) => {
-      const state = statesByName.get(worker.name) ?? "live";
-      return { ...worker, state: state === "live" && !worker.hasReplied ? "unresponsive" : state };
+      const { state = "live", rack = null } = nodesByName.get(worker.name) ?? {};
+      return { ...worker, rack, state: state === "live" && !worker.hasReplied ? "unresponsive" : state };
     })
+    .filter((worker) => [worker.name, worker.host, worker.rack].some((text) => text?.includes(filterText)))
     .sort(
       (first, second) =>
         Number(first.state === "live") - Number(second.state === "live") || compareNames(first.name, second.name),
@@ -76,6 +91,9 @@ function createWorkerTable({ nodes, workers }, filterText) {
       [
         { title: "Name", render: (worker) => worker.name },
         { title: "State", render: (worker) => createBadge(worker.state) },
+        ...(hasRacks(cluster)
+          ? [{ title: "Rack", render: (/** @type {{ rack: string | null }} */ worker) => worker.rack ?? "none" }]
+          : []),
         { title: "Host", className: "wide", render: (worker) => worker.host },
         createNumberColumn(
           "Reserved threads",
@@ -103,15 +121,25 @@ function getTableState(table) {
   if (table.unavailableShardCount > 0) {
     return "unavailable";
   }
-  return table.degradedShardCount > 0 ? "degraded" : "healthy";
+  if (table.degradedShardCount > 0) {
+    return "degraded";
+  }
+  return table.lowDiversityShardCount > 0 ? "too few racks" : "healthy";
 }
 
-/** @param {TableHealth[]} tables */
-function createReplicaTable(tables) {
+/**
+ * @param {TableHealth[]} tables
+ * @param {boolean} showsRacks
+ */
+function createReplicaTable(tables, showsRacks) {
+  const rackColumn = createNumberColumn("In too few racks", (/** @type {TableHealth} */ table) =>
+    formatCount(table.lowDiversityShardCount),
+  );
   const rows = tables.toSorted(
     (first, second) =>
       second.unavailableShardCount - first.unavailableShardCount ||
       second.degradedShardCount - first.degradedShardCount ||
+      second.lowDiversityShardCount - first.lowDiversityShardCount ||
       second.byteCount - first.byteCount,
   );
   return [
@@ -123,6 +151,7 @@ function createReplicaTable(tables) {
         createNumberColumn("Shards", (table) => formatCount(table.shardCount)),
         createNumberColumn("Degraded", (table) => formatCount(table.degradedShardCount)),
         createNumberColumn("Unavailable", (table) => formatCount(table.unavailableShardCount)),
+        ...(showsRacks ? [rackColumn] : []),
         createNumberColumn("Fewest readable replicas", (table) => formatCount(table.minReplicaCount)),
         createNumberColumn("Rows", (table) => formatCount(table.rowCount)),
         createNumberColumn("Size", (table) => formatBytes(table.byteCount)),
@@ -154,8 +183,8 @@ function createNodeTable(nodes) {
 export function createNodesPage() {
   const filter = createElement("input", {
     type: "search",
-    placeholder: "Filter by name or host",
-    ariaLabel: "Filter by name or host",
+    placeholder: "Name, host or rack",
+    ariaLabel: "Filter by name, host or rack",
     oninput: requestRefresh,
   });
   const statistics = createDiv("statistics");
@@ -181,12 +210,16 @@ export function createNodesPage() {
         createNodeStatistic("Coordinators", listNodes("coordinator")),
         createNodeStatistic("Workers", listNodes("worker")),
         createShardStatistic(cluster.tables),
+        hasRacks(cluster) && createRackStatistic(cluster.tables),
       );
       updateChildren(managers, createNodeTable(listNodes("manager", filter.value)));
       updateChildren(coordinators, createNodeTable(listNodes("coordinator", filter.value)));
       updateChildren(
         replicas,
-        ...createReplicaTable(cluster.tables.filter((table) => table.name.includes(filter.value))),
+        ...createReplicaTable(
+          cluster.tables.filter((table) => table.name.includes(filter.value)),
+          hasRacks(cluster),
+        ),
       );
       updateChildren(workers, ...createWorkerTable(cluster, filter.value));
     },

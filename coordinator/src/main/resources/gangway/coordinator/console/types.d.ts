@@ -41,6 +41,7 @@ export interface NodeStatus {
   state: string;
   isLeader: boolean;
   address: string;
+  rack?: string | null;
 }
 
 export interface WorkerLoad {
@@ -68,6 +69,7 @@ export interface TableHealth {
   shardCount: number;
   degradedShardCount: number;
   unavailableShardCount: number;
+  lowDiversityShardCount: number;
   minReplicaCount: number;
   rowCount: number;
   byteCount: number;

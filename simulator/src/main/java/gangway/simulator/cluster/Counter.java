@@ -22,6 +22,7 @@ public enum Counter {
     TIMED_RECLAIMS,
     COMMITTED_WRITES,
     COMPACTIONS,
+    LOST_RACKS,
     COPIED_FILES,
     DELETED_FILES
 }

@@ -6,6 +6,8 @@ enum Fault {
     COORDINATOR_CRASH(true),
     WORKER_CRASH(true),
     DISK_DAMAGE(true),
+    RACK_LOSS(false),
+    RACK_CHANGE(false),
     MANAGER_CRASH(false),
     CLUSTER_CRASH(false),
     PAUSE(false),

@@ -2,6 +2,7 @@ package gangway.simulator.cluster;
 
 import gangway.control.catalog.FileId;
 import java.util.List;
+import java.util.Objects;
 
 /** Injects the node, partition and disk faults of a scenario. Each one schedules its own recovery. */
 final class FaultInjector {
@@ -11,7 +12,7 @@ final class FaultInjector {
     private final Simulation simulation;
     private final EventLoop loop;
     private final List<Fault> faults;
-    /** A write is confirmed with two copies, so P6 covers the loss of one disk. */
+    /** A write is confirmed with two copies, so P6 covers the loss of one disk, or of the disks of its rack. */
     private final SimulatedWorker workerWithFaultyDisk;
 
     private long nextLeaderCrashAtMillis;
@@ -44,6 +45,8 @@ final class FaultInjector {
             }
             case PARTITION -> partitionNetwork();
             case DISK_DAMAGE -> damageDisk();
+            case RACK_LOSS -> loseRack();
+            case RACK_CHANGE -> changeRacks();
             // The network and the nodes' clocks apply these continuously.
             case MESSAGE_LOSS, MESSAGE_DELAY, MESSAGE_DUPLICATION, CLOCK_SKEW -> {}
         }
@@ -94,16 +97,50 @@ final class FaultInjector {
         if (simulation.workers.size() < 2 || workerWithFaultyDisk.files.isEmpty()) {
             return;
         }
-        double lossProbability = loop.drawBoolean(0.5) ? 1 : 0.3;
-        List<FileId> lostFiles = workerWithFaultyDisk.files.stream()
-                .filter(_ -> loop.drawBoolean(lossProbability))
-                .toList();
-        lostFiles.forEach(workerWithFaultyDisk.files::remove);
-        lostFiles.forEach(simulation.storageChecker::onFileDamaged);
-        simulation.traceEvent(workerWithFaultyDisk.name + " loses", lostFiles);
+        loseFiles(workerWithFaultyDisk, loop.drawBoolean(0.5) ? 1 : 0.3);
         if (loop.drawBoolean(0.6)) {
             crashWorker(workerWithFaultyDisk);
         }
+    }
+
+    /** Crashes the workers of one rack at once and empties their disks. The leader and a coordinator may be in that rack. */
+    private void loseRack() {
+        long outageMillis = drawOutageMillis();
+        for (SimulatedWorker worker : simulation.workers) {
+            if (Objects.equals(worker.rack, workerWithFaultyDisk.rack)) {
+                loseFiles(worker, 1);
+                crashNode(worker, outageMillis);
+            }
+        }
+        if (loop.drawBoolean(0.3)) {
+            crashLeader();
+        }
+        if (loop.drawBoolean(0.3)) {
+            crashNode(loop.drawElement(simulation.coordinators), outageMillis);
+        }
+        simulation.storageChecker.checkFilesExist();
+        simulation.incrementCounter(Counter.LOST_RACKS);
+    }
+
+    /** Restarts one worker, or all, with another rack or with none. */
+    private void changeRacks() {
+        boolean namesAllRacks = loop.drawBoolean(0.3);
+        for (SimulatedWorker worker :
+                namesAllRacks ? simulation.workers : List.of(loop.drawElement(simulation.workers))) {
+            worker.rack = namesAllRacks || loop.drawBoolean(0.8)
+                    ? "rack-" + loop.random.nextInt(Scenario.MAX_RACK_COUNT)
+                    : null;
+            crashNode(worker, loop.drawDuration(3_000));
+        }
+    }
+
+    private void loseFiles(SimulatedWorker worker, double lossProbability) {
+        List<FileId> lostFiles = worker.files.stream()
+                .filter(_ -> loop.drawBoolean(lossProbability))
+                .toList();
+        lostFiles.forEach(worker.files::remove);
+        lostFiles.forEach(simulation.storageChecker::onFileDamaged);
+        simulation.traceEvent(worker.name + " loses", lostFiles);
     }
 
     private long drawOutageMillis() {

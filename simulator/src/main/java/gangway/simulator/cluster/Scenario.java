@@ -8,6 +8,7 @@ import java.util.Set;
 /**
  * The parameters of one run. Clusters and limits are tiny, so that nearly every grant contends with another.
  *
+ * @param rackCount worker i starts in rack i modulo this number; 0 if the workers start without racks
  * @param hasStorage whether queries read and write a table
  * @param faultDurationMillis how long faults and new queries arrive
  * @param messageFaultRate the probability of each enabled kind of message fault
@@ -16,6 +17,7 @@ record Scenario(
         int managerCount,
         int coordinatorCount,
         int workerCount,
+        int rackCount,
         int teamCount,
         int threadCapacity,
         boolean hasStorage,
@@ -23,6 +25,7 @@ record Scenario(
         long maxOutageMillis,
         double messageFaultRate,
         Set<Fault> faults) {
+    static final int MAX_RACK_COUNT = 3;
 
     static Scenario drawScenario(EventLoop loop) {
         boolean isTimely = loop.drawBoolean(0.15);
@@ -36,13 +39,23 @@ record Scenario(
         long maxOutageMillis = loop.drawBoolean(0.0005)
                 ? 2 * CoordinatorRegistry.RETENTION_MILLIS
                 : loop.drawBoolean(0.03) ? 120_000 : 13_000;
+        boolean hasStorage = loop.drawBoolean(0.3);
+        boolean hasRacks = hasStorage && loop.drawBoolean(0.6);
+        if (!hasRacks) {
+            faults.removeAll(EnumSet.of(Fault.RACK_LOSS, Fault.RACK_CHANGE));
+        } else if (faults.contains(Fault.RACK_CHANGE) || maxOutageMillis > 13_000) {
+            // Either can leave a shard in one rack, whose disks no promise covers.
+            faults.remove(Fault.RACK_LOSS);
+        }
+        int minRackCount = faults.contains(Fault.RACK_CHANGE) ? 0 : 2;
         return new Scenario(
                 isTimely ? 3 : loop.drawElement(List.of(1, 3, 3, 3, 5)),
                 loop.random.nextInt(1, 4),
-                loop.random.nextInt(1, 6),
+                hasRacks ? loop.random.nextInt(3, 8) : loop.random.nextInt(1, 6),
+                hasRacks ? loop.random.nextInt(minRackCount, MAX_RACK_COUNT + 1) : 0,
                 loop.random.nextInt(1, 4),
                 loop.random.nextInt(2, 7),
-                loop.drawBoolean(0.3),
+                hasStorage,
                 loop.random.nextLong(3_000, 20_000),
                 maxOutageMillis,
                 loop.random.nextDouble(0.01, 0.25),

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,10 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
     final Set<FileId> files = new LinkedHashSet<>();
     /** The grants whose threads exist. */
     final Map<Long, WorkerGrant> runningGrants = new LinkedHashMap<>();
+
+    /** The rack that the next boot names. */
+    @Nullable
+    String rack;
 
     private long storedClusterId;
     private HistoryPosition storedPosition = HistoryPosition.START;
@@ -81,7 +86,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
     }
 
     @Override
-    public boolean copyFile(FileId file, String sourceAddress) {
+    public boolean copyFile(FileId file, String sourceAddress, boolean isUrgent) {
         SimulatedWorker source = (SimulatedWorker) simulation.network.getNode(sourceAddress);
         boolean isCopied = canReach(source) && source.files.contains(file);
         if (isCopied) {
@@ -103,21 +108,21 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
         files.remove(file);
     }
 
+    /** Workers with adjacent indexes share a host, if they are in one rack. */
+    private String getHost() {
+        return Objects.toString(rack, "") + "host-" + simulation.workers.indexOf(this) / (rack == null ? 2 : 4);
+    }
+
     private Boot getBoot() {
         return requireNonNull(boot);
     }
 
     /** The state that a crash loses. */
     private final class Boot {
-        // Two workers share a host.
         final WorkerController controller = new WorkerController(
                 new WorkerIdentity(
-                        name,
-                        loop.random.nextLong(),
-                        name,
-                        "host-" + simulation.workers.indexOf(SimulatedWorker.this) / 2,
-                        simulation.scenario.threadCapacity(),
-                        1),
+                                name, loop.random.nextLong(), name, getHost(), simulation.scenario.threadCapacity(), 1)
+                        .withRack(rack),
                 storedClusterId,
                 simulation.listManagerAddresses(),
                 storedPosition,

@@ -54,6 +54,9 @@ public final class Simulation {
         coordinators =
                 createNodes("coordinator-", scenario.coordinatorCount(), name -> new SimulatedCoordinator(this, name));
         workers = createNodes("worker-", scenario.workerCount(), name -> new SimulatedWorker(this, name));
+        for (int index = 0; index < workers.size() && scenario.rackCount() > 0; index++) {
+            workers.get(index).rack = "rack-" + index % scenario.rackCount();
+        }
     }
 
     /** Runs to the end, or throws {@link PromiseViolation}. */

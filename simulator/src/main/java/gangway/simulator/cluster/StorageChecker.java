@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks P6: a confirmed write stays whole, a refused one stays invisible, and no needed file is deleted. */
@@ -70,6 +71,19 @@ final class StorageChecker {
         damagedFiles.add(file);
     }
 
+    /** Checks that some disk still has each committed file. */
+    void checkFilesExist() {
+        List<Shard> shards = simulation.getCatalog().listShards(QueryModel.TABLE_ID);
+        for (int shard = 0; shard < shards.size(); shard++) {
+            for (Segment segment : shards.get(shard).segments()) {
+                FileId file = new FileId(QueryModel.TABLE_ID, shard, segment.writeId());
+                if (simulation.workers.stream().noneMatch(worker -> worker.files.contains(file))) {
+                    throw new PromiseViolation("P6", "no worker has the committed file " + file);
+                }
+            }
+        }
+    }
+
     void onFileDeleted(SimulatedWorker worker, FileId file) {
         Catalog catalog = simulation.getCatalog();
         Shard shard = catalog.getShard(file.tableId(), file.shard());
@@ -105,9 +119,16 @@ final class StorageChecker {
         long replicaCount =
                 Math.min(3, catalog.workers().stream().filter(Worker::isActive).count());
         List<Shard> shards = catalog.listShards(QueryModel.TABLE_ID);
+        long rackCount =
+                catalog.workers().stream().allMatch(worker -> worker.identity().rack() != null)
+                        ? Math.min(3, countRacks(catalog.workers().stream().filter(Worker::isActive)))
+                        : 0;
         long expectedFileCount = 0;
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             Shard shard = shards.get(shardIndex);
+            if (countRacks(shard.replicas().stream().map(Replica::workerIndex).map(catalog::getWorker)) < rackCount) {
+                return "shard %s is in fewer than %s racks: %s".formatted(shardIndex, rackCount, shard.replicas());
+            }
             for (Replica replica : shard.replicas()) {
                 if (shard.replicas().size() != replicaCount
                         || !replica.isInSync()
@@ -155,6 +176,10 @@ final class StorageChecker {
                     "the shards have %s rows, but %s were committed"
                             .formatted(Arrays.toString(rowCounts), Arrays.toString(expectedRowCounts)));
         }
+    }
+
+    private static long countRacks(Stream<Worker> workers) {
+        return workers.map(worker -> worker.identity().rack()).distinct().count();
     }
 
     private SimulatedWorker getNode(Replica replica) {

@@ -37,6 +37,8 @@ enum PlantedBug {
     SPLIT_COUNTED_TWICE,
     SPLIT_DROPPED,
     CONFIRMED_GRANT_REOPENED,
+    COMMIT_IN_ONE_RACK,
+    PLACEMENT_IGNORES_RACKS,
     COMMIT_WITHOUT_INTENT,
     STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
@@ -132,6 +134,11 @@ enum PlantedBug {
                         LEDGER,
                         "Entry entry = new Entry(",
                         "if (splitIndex > 0) tombstones.remove(grantIndex); Entry entry = new Entry(");
+            case COMMIT_IN_ONE_RACK -> createEdit("catalog/DurabilityRule", "countRacks(all, MIN_DURABLE_COUNT)", "0");
+            case PLACEMENT_IGNORES_RACKS ->
+                List.of(
+                        new Edit("catalog/FailureDomains", "isNewRack = countsRack", "isNewRack = false"),
+                        new Edit("catalog/FailureDomains", "countRacks(replicas, Integer.MAX_VALUE) + ", ""));
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/CommitProcessor", "tickets.writes::canCommitWrite", "_ -> true");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");

@@ -1,7 +1,6 @@
 package gangway.worker.replica;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
-    private static final double REPAIR_BYTES_PER_SECOND = 128 << 20;
 
     /** For how long each page of the full comparison verifies files in rotation, which finds damage that no query reads. */
     private static final Duration SCRUB_TIME = Duration.ofMillis(5);
@@ -58,7 +57,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             Thread.ofPlatform().name("replica-maintenance").daemon().factory());
     private final Set<SegmentId> damagedIds = ConcurrentHashMap.newKeySet();
 
-    private final RateLimiter repairLimiter = RateLimiter.create(REPAIR_BYTES_PER_SECOND);
+    private final RepairPacer pacer;
     private final Set<String> unreachableSources = ConcurrentHashMap.newKeySet();
     /** Concurrent copies of small segments share the syncs of the log. */
     private final ExecutorService repairThreads = SegmentTransfer.createPool("segment-repair-");
@@ -78,7 +77,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
             SegmentStore store,
             SegmentTransfer transfer,
             LongConsumer requestReconciliation,
-            GrantReads grantReads) {
+            GrantReads grantReads,
+            BooleanSupplier hasQueries) {
+        pacer = new RepairPacer(hasQueries);
         reconciler = new StorageReconciler(new LocalFiles(), grantReads);
         this.store = store;
         this.transfer = transfer;
@@ -234,7 +235,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
 
         @Override
-        public boolean copyFile(FileId file, String sourceAddress) {
+        public boolean copyFile(FileId file, String sourceAddress, boolean isUrgent) {
             if (unreachableSources.contains(sourceAddress) || reconciliationThread.isShutdown()) {
                 return false;
             }
@@ -242,7 +243,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             SegmentTransfer.CopyResult result = transfer.copySegment(
                     NodeAddress.parse(sourceAddress),
                     id,
-                    byteCount -> repairLimiter.acquire(Math.max(1, byteCount)),
+                    (byteCount, elapsedNanos) -> pacer.awaitNextChunk(byteCount, elapsedNanos, isUrgent),
                     _ -> {});
             switch (result) {
                 case STORED -> damagedIds.remove(id);

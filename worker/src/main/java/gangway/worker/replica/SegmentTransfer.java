@@ -35,7 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +67,8 @@ public final class SegmentTransfer implements AutoCloseable {
 
     /** The value of {@link DiskStallDetector#getStallDuration}. */
     record DiskStall(long durationMillis) {}
+
+    private record TimedChunk(Chunk chunk, long elapsedNanos) {}
 
     /** The result of one copy. */
     enum CopyResult {
@@ -224,22 +226,24 @@ public final class SegmentTransfer implements AutoCloseable {
         return new DurableSegments(List.of(), String.valueOf(exception.getCause()));
     }
 
-    /** Copies one segment durably from {@code source}. {@code throttle} receives the size of each chunk. */
-    CopyResult copySegment(NodeAddress source, SegmentId id, IntConsumer throttle, Consumer<String> onDiskError) {
+    /** Copies one segment durably from {@code source}. {@code throttle} receives the size of each chunk, and the nanoseconds since its request. */
+    CopyResult copySegment(
+            NodeAddress source, SegmentId id, ObjLongConsumer<Integer> throttle, Consumer<String> onDiskError) {
         try (PendingSegment file = store.createSegment(id)) {
             long offset = 0;
             byte[] bytes;
             FileId fileId = new FileId(id.tableId(), id.shard(), id.writeId());
-            CompletableFuture<Chunk> nextChunk = new ReadChunk(fileId, 0).sendRequest(endpoint, source);
+            CompletableFuture<TimedChunk> nextChunk = requestChunk(source, fileId, 0);
             do {
-                bytes = nextChunk.join().bytes();
+                TimedChunk chunk = nextChunk.join();
+                bytes = chunk.chunk().bytes();
                 offset += bytes.length;
                 if (bytes.length == CHUNK_BYTES) {
-                    nextChunk = new ReadChunk(fileId, offset).sendRequest(endpoint, source);
+                    nextChunk = requestChunk(source, fileId, offset);
                 }
                 byte[] chunkBytes = bytes;
                 stallDetector.runBufferedWrite(() -> file.appendBytes(chunkBytes));
-                throttle.accept(bytes.length);
+                throttle.accept(bytes.length, chunk.elapsedNanos());
             } while (bytes.length == CHUNK_BYTES);
             stallDetector.runDurableWrite(file::commit);
             return CopyResult.STORED;
@@ -255,6 +259,13 @@ public final class SegmentTransfer implements AutoCloseable {
             endpoint.send(source, new CheckSegment(id));
             return CopyResult.FAILED;
         }
+    }
+
+    private CompletableFuture<TimedChunk> requestChunk(NodeAddress source, FileId file, long offset) {
+        long startNanos = System.nanoTime();
+        return new ReadChunk(file, offset)
+                .sendRequest(endpoint, source)
+                .thenApply(chunk -> new TimedChunk(chunk, System.nanoTime() - startNanos));
     }
 
     @Override
@@ -304,7 +315,7 @@ public final class SegmentTransfer implements AutoCloseable {
                 ids,
                 id -> Executors.callable(() -> {
                     CopyResult result = isSourceReachable.get()
-                            ? copySegment(source, id, _ -> {}, diskError::set)
+                            ? copySegment(source, id, (_, _) -> {}, diskError::set)
                             : CopyResult.FAILED;
                     if (result == CopyResult.STORED) {
                         storedIds.add(id);

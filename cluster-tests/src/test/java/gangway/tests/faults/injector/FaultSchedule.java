@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 public final class FaultSchedule {
     private static final List<NodeRole> ROLES = List.of(NodeRole.values());
     private static final Duration BEYOND_LEASE = Duration.ofSeconds(12);
+    private static final Duration BEYOND_REPAIR = Duration.ofSeconds(75);
 
     private final ProcessCluster cluster;
     private final DiskFaults disks;
@@ -83,6 +84,27 @@ public final class FaultSchedule {
             awaitHeldThreads(coordinator);
             runRound(round);
         }
+    }
+
+    /** Names the racks by restarts. Then one rack is paused, and loses its disks with and without the leader and a coordinator. */
+    public void runRackLosses(Racks racks) throws Exception {
+        racks.nameRacks();
+        for (NodeProcess worker : cluster.listNodes(NodeRole.WORKER)) {
+            runRound(List.of(planFault(FaultKind.KILL, List.of(worker), 0, Duration.ZERO)));
+        }
+        racks.awaitPlacement(3);
+        // A wiped replica counts as in sync until its worker has compared its files, so only one rack loses disks.
+        List<NodeProcess> workers = racks.listWorkers(random.nextInt(3));
+        for (FaultKind kind : List.of(FaultKind.PAUSE, FaultKind.WIPED_DISK)) {
+            runRound(List.of(planFault(kind, workers, 0, BEYOND_LEASE)));
+            NodeProcess coordinator = drawElement(cluster.listNodes(NodeRole.COORDINATOR));
+            awaitHeldThreads(coordinator);
+            runRound(Stream.concat(workers.stream(), Stream.of(cluster.findLeader(), coordinator))
+                    .map(node -> planFault(kind, List.of(node), 0, BEYOND_LEASE))
+                    .toList());
+        }
+        runRound(List.of(planFault(FaultKind.WIPED_DISK, workers, 0, BEYOND_REPAIR)));
+        racks.awaitPlacement(3);
     }
 
     /** Waits for a running grant that its team's {@code max_run_time} will not end within the lease. */

@@ -9,8 +9,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One node's process. Its log and its audit log are outside its data directory, so disk faults spare them. */
@@ -37,7 +39,7 @@ public final class NodeProcess {
         logFile = runDirectory.resolve(name + ".log");
         this.command = Stream.concat(
                         command.stream(), Stream.of("--name", name, "--data-directory", dataDirectory.toString()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     public String getName() {
@@ -95,6 +97,11 @@ public final class NodeProcess {
         return dataDirectory.resolve("log").toFile().length() >> 10;
     }
 
+    /** Applies from the next start on. */
+    void addArgument(String argument) {
+        command.add(argument);
+    }
+
     long getProcessId() {
         return process.pid();
     }
@@ -111,8 +118,16 @@ public final class NodeProcess {
 
     void sendSignal(String signal) throws IOException {
         if (isAlive()) {
-            runCommand("sh", "-c", "kill -" + signal + " " + process.pid());
+            sendSignal(List.of(this), signal);
         }
+    }
+
+    static void sendSignal(List<NodeProcess> nodes, String signal) throws IOException {
+        runCommand(
+                "sh",
+                "-c",
+                "kill -" + signal
+                        + nodes.stream().map(node -> " " + node.getProcessId()).collect(Collectors.joining()));
     }
 
     /** Returns what the node has logged since its latest start. */

@@ -83,6 +83,11 @@ public final class ShuffleClose {
 
     /** Runs the same queries at each call. */
     public Outcome runClose() throws ExecutionException, InterruptedException, SQLException {
+        return runClose(() -> {});
+    }
+
+    /** Also runs {@code otherWork} beside the analysts. The counts and writes continue until it has ended. */
+    public Outcome runClose(Runnable otherWork) throws ExecutionException, InterruptedException, SQLException {
         long previousTicketId = queryNumber("SELECT max(ticket_id) FROM gangway.tickets");
         wrongAnswers.clear();
         Queue<Call> shuffles = new ConcurrentLinkedQueue<>();
@@ -109,6 +114,7 @@ public final class ShuffleClose {
                     }))
                     .toList();
             try {
+                otherWork.run();
                 awaitClients(analysts);
             } finally {
                 isFinished.set(true);

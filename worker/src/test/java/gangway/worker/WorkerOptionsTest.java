@@ -1,0 +1,16 @@
+package gangway.worker;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class WorkerOptionsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "rack 1", "rack-1 ", "\"rack-1\"", "r\n1"})
+    void refusesAMalformedRack(String rack) {
+        assertThatThrownBy(() -> new WorkerOptions(1, 1, 1, false, Duration.ZERO, rack))
+                .hasMessageStartingWith("--rack must have 1 to 63");
+    }
+}
