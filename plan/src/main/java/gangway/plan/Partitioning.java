@@ -1,5 +1,6 @@
 package gangway.plan;
 
+import gangway.plan.catalog.HotKeyMap;
 import java.util.List;
 
 /** How a task divides its rows among the consumers of its {@link StreamGroup}. */
@@ -11,9 +12,15 @@ public sealed interface Partitioning {
     default Partitioning withWorkerMap(int[] workerMap) {
         return switch (this) {
             case Hash hash -> new Hash(hash.keyColumns(), workerMap, hash.hotKeys());
+            case Spread spread -> new Spread(spread.keyColumns(), spread.spreadColumn(), spread.hotKeys(), workerMap);
             case ByShard byShard -> new ByShard(byShard.shardColumn(), workerMap);
             case Result _, Broadcast _ -> this;
         };
+    }
+
+    /** Returns the columns by whose hash the rows are divided, if they are. */
+    default List<Integer> keyColumns() {
+        return List.of();
     }
 
     /** To the coordinator. If the order of the rows matters, the stage has one task. */
@@ -43,6 +50,18 @@ public sealed interface Partitioning {
      */
     record HotKeys(List<Long> hashes, boolean isReplicated) {
         public static final HotKeys NONE = new HotKeys(List.of(), false);
+    }
+
+    /**
+     * To the partition that {@link HotKeyMap#getShard} gives, so that the rows meet those of a table whose hot keys are
+     * spread. The rows of other keys go where {@link Hash} sends them.
+     *
+     * @param spreadColumn or {@link #ALL_PARTS}
+     */
+    record Spread(List<Integer> keyColumns, int spreadColumn, HotKeyMap hotKeys, int[] workerByPartition)
+            implements Partitioning {
+        /** In place of a column: a row of a hot key goes once to each task that has a part of the key. */
+        public static final int ALL_PARTS = -1;
     }
 
     /**

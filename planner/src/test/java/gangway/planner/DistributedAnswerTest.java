@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
 import gangway.columnar.Values;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.HotKeyMap;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.scheduling.PlanResizer;
 import java.math.BigDecimal;
@@ -18,10 +21,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -36,6 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class DistributedAnswerTest {
     private static final int QUERY_COUNT = 40;
+    private static final int VALUE_COUNT = 6;
     private static final List<DataType> TYPES =
             List.of(DataType.INTEGER, DataType.INTEGER, DataType.BIGINT, DataType.ofNumeric(8, 2));
 
@@ -47,18 +54,40 @@ class DistributedAnswerTest {
     @MethodSource("generateSeeds")
     void matchesDuckDbForRandomQueriesAndLayouts(int seed) throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
-        compareAnswers(random, 4 + random.nextInt(6), 8, Set.of());
+        compareAnswers(random, 4 + random.nextInt(6), 8, Set.of(), DistributedAnswerTest::listPlainLayouts);
     }
 
     /** The grid's last row is incomplete, and the avoided workers need replacements as forwarders. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesDuckDbWithForwardedExchanges(int seed) throws SQLException {
-        compareAnswers(new SplittableRandom(seed), 150, 150, Set.of(0, 14, 77));
+        compareAnswers(
+                new SplittableRandom(seed), 150, 150, Set.of(0, 14, 77), DistributedAnswerTest::listPlainLayouts);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbWithRandomHotKeys(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        compareAnswers(
+                random, 4 + random.nextInt(9), 12, Set.of(), shardCount -> listSpreadLayouts(shardCount, random));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbWithRandomHotKeysAndForwardedExchanges(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        compareAnswers(random, 150, 150, Set.of(0, 14, 77), shardCount -> listSpreadLayouts(shardCount, random));
     }
 
     private static void compareAnswers(
-            RandomGenerator random, int workerCount, int shardCount, Set<Integer> avoidedWorkers) throws SQLException {
+            RandomGenerator random,
+            int workerCount,
+            int shardCount,
+            Set<Integer> avoidedWorkers,
+            IntFunction<List<Distribution>> layoutFactory)
+            throws SQLException {
+        List<Distribution> layouts = layoutFactory.apply(shardCount);
         FakeCatalog catalog = new FakeCatalog(workerCount);
         InMemoryCluster cluster = new InMemoryCluster();
         try (Planner planner = new Planner();
@@ -66,7 +95,7 @@ class DistributedAnswerTest {
                 Statement reference = connection.createStatement()) {
             StringJoiner setup = new StringJoiner("; ");
             for (int index = 0; index < RandomRelations.TABLE_COUNT; index++) {
-                fillTable(createTable("t" + index, catalog, shardCount, random), cluster, setup, random);
+                fillTable(createTable("t" + index, catalog, layouts, random), cluster, setup, random);
             }
             // DuckDB's optimizer gives wrong rows for some of these queries, such as EXISTS with <> on a NULL.
             reference.execute("SET threads = 1; PRAGMA disable_optimizer; " + setup);
@@ -87,8 +116,8 @@ class DistributedAnswerTest {
         }
     }
 
-    static TableDefinition createTable(String name, FakeCatalog catalog, int shardCount, RandomGenerator random) {
-        List<Distribution> distributions = List.of(
+    static List<Distribution> listPlainLayouts(int shardCount) {
+        return List.of(
                 new Distribution.Hashed(List.of(0), shardCount),
                 new Distribution.Hashed(List.of(0), shardCount),
                 new Distribution.Hashed(List.of(1), shardCount),
@@ -97,6 +126,51 @@ class DistributedAnswerTest {
                 new Distribution.Hashed(List.of(0), 1),
                 new Distribution.Unkeyed(shardCount),
                 new Distribution.Replicated());
+    }
+
+    /** Most tables share a key, so that joins meet equal maps, different maps, other spread columns and no map. */
+    private static List<Distribution> listSpreadLayouts(int shardCount, RandomGenerator random) {
+        HotKeyMap sharedMap = drawHotKeys(1, shardCount, random);
+        HotKeyMap compositeMap = drawHotKeys(2, shardCount, random);
+        return List.of(
+                createSpreadLayout(List.of(0), shardCount, 1, sharedMap),
+                createSpreadLayout(List.of(0), shardCount, 1, sharedMap),
+                createSpreadLayout(List.of(0), shardCount, 1, sharedMap),
+                createSpreadLayout(List.of(0), shardCount, 2, sharedMap),
+                createSpreadLayout(List.of(0), shardCount, 1, drawHotKeys(1, shardCount, random)),
+                createSpreadLayout(List.of(1), shardCount, 0, sharedMap),
+                createSpreadLayout(List.of(0, 1), shardCount, 2, compositeMap),
+                createSpreadLayout(List.of(0, 1), shardCount, 2, compositeMap),
+                createSpreadLayout(List.of(0), 5, 1, drawHotKeys(1, 5, random)),
+                new Distribution.Hashed(List.of(0), shardCount),
+                new Distribution.Hashed(List.of(0), shardCount),
+                random.nextBoolean() ? new Distribution.Unkeyed(shardCount) : new Distribution.Replicated());
+    }
+
+    private static Distribution createSpreadLayout(
+            List<Integer> key, int shardCount, int spreadColumnId, HotKeyMap hotKeys) {
+        return new Distribution.Hashed(key, shardCount, new Spread(Spread.Mode.AUTOMATIC, spreadColumnId, hotKeys));
+    }
+
+    /** Makes about half of the keys hot, which may include NULL. Some have more parts than there are shards. */
+    private static HotKeyMap drawHotKeys(int keyColumnCount, int shardCount, RandomGenerator random) {
+        Map<Long, List<Integer>> shardsByKeyHash = new HashMap<>();
+        boolean dividesKeys = random.nextInt(6) > 0;
+        for (int index = 0; index < Math.pow(5, keyColumnCount); index++) {
+            long keyHash = 0;
+            for (int column = 0; column < keyColumnCount; column++) {
+                long value = random.nextLong(-1, VALUE_COUNT);
+                keyHash = KeyHash.combineHashes(keyHash, KeyHash.hashValue(value < 0 ? null : value));
+            }
+            int partCount = dividesKeys ? 1 + random.nextInt(random.nextInt(4) == 0 ? 2 * shardCount : 4) : 1;
+            shardsByKeyHash.put(
+                    keyHash, random.ints(partCount, 0, shardCount).boxed().toList());
+        }
+        return new HotKeyMap(shardsByKeyHash);
+    }
+
+    static TableDefinition createTable(
+            String name, FakeCatalog catalog, List<Distribution> distributions, RandomGenerator random) {
         FakeCatalog.Column[] columns = Stream.of("a", "b", "c")
                 .map(column -> new FakeCatalog.Column(
                         column,
@@ -127,7 +201,8 @@ class DistributedAnswerTest {
                 row.add(
                         random.nextInt(7) == 0
                                 ? null
-                                : Values.boxLong(type, random.nextLong(6) * (type.hasFixedScale() ? 100 : 1)));
+                                : Values.boxLong(
+                                        type, random.nextLong(VALUE_COUNT) * (type.hasFixedScale() ? 100 : 1)));
             }
             cluster.insertRow(table, row);
             setup.add("INSERT INTO " + name + " VALUES (" + formatRow(row) + ")");
@@ -136,7 +211,10 @@ class DistributedAnswerTest {
 
     private static List<List<@Nullable Object>> queryRows(Statement reference, String sql) throws SQLException {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        try (ResultSet result = reference.executeQuery(sql)) {
+        // DuckDB loses the outer rows whose correlated value is NULL if the subquery of NOT IN materializes a CTE.
+        String inlinedSql =
+                sql.replace("WITH w AS", "WITH w AS NOT MATERIALIZED").replace("random() < 2", "true");
+        try (ResultSet result = reference.executeQuery(inlinedSql)) {
             while (result.next()) {
                 rows.add(Arrays.asList(result.getObject(1), result.getObject(2), result.getObject(3)));
             }

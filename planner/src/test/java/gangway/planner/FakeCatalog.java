@@ -128,6 +128,18 @@ final class FakeCatalog implements RelationResolver, DataLayout {
         return (TableDefinition) requireNonNull(findRelation(new QualifiedName("public", name)));
     }
 
+    /** Replaces the table's layout by one with the same shard count. */
+    void setDistribution(String tableName, Distribution distribution) {
+        TableDefinition old = getTable(tableName);
+        StoredTable stored = getStoredTable(old.id());
+        TableDefinition table = new TableDefinition(old.id(), old.name(), old.columns(), distribution);
+        tables.set(
+                tables.indexOf(stored),
+                new StoredTable(
+                        table, stored.columns, stored.shardRowCounts, stored.replicas, stored.statisticsByColumn));
+        addRelation(table);
+    }
+
     void setReplicas(String tableName, int shard, int... workers) {
         getStoredTable(getTable(tableName).id()).replicas[shard] = workers;
     }

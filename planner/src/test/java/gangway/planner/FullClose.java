@@ -4,7 +4,11 @@ import static java.lang.Double.parseDouble;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.io.Resources;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
@@ -12,14 +16,28 @@ import gangway.columnar.FrequentValues;
 import gangway.columnar.KeyHash;
 import gangway.columnar.TypeKind;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.HotKeyMap;
+import gangway.plan.catalog.Spread;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.spread.HotKeyMapBuilder;
+import gangway.planner.spread.KeyCounts;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables and queries of the full close, for a cluster of any size. */
 final class FullClose {
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final int FREQUENT_VALUE_COUNT = 8;
+    private static final int COUNTED_KEY_COUNT = 1000;
+
+    /** The columns on which tables with the same key are also joined. */
+    private static final Set<String> JOINED_COLUMNS = Set.of("consignment_id", "invoice_id");
 
     /** {@code width} is the class of the template: medium, wide or giant. */
     record Query(String template, String width, String sql) {}
@@ -36,16 +54,46 @@ final class FullClose {
     }
 
     /** Returns one-core workers, whose shards have the rows that the keys' hashes would give them. */
-    static FakeCatalog createCatalog(int workerCount, double scale) throws IOException {
+    static FakeCatalog createCatalog(int workerCount, double scale, boolean spreadsHotKeys) throws IOException {
         FakeCatalog catalog = new FakeCatalog(workerCount, /* coreCount= */ 1);
+        ListMultimap<String, KeyCounts> countsByKeyName = ArrayListMultimap.create();
         for (List<String> lines : readParagraphs("full_close_tables.txt")) {
             List<List<String>> words = Lists.transform(lines, WORD_SPLITTER::splitToList);
-            addTable(catalog, words.getFirst(), words.subList(1, words.size()), scale);
+            KeyCounts counts = addTable(catalog, words.getFirst(), words.subList(1, words.size()), scale);
+            if (counts != null && spreadsHotKeys) {
+                countsByKeyName.put(words.getFirst().getLast(), counts);
+            }
         }
+        Multimaps.asMap(countsByKeyName).values().forEach(tables -> spreadHotKeys(catalog, tables));
         return catalog;
     }
 
-    private static void addTable(FakeCatalog catalog, List<String> header, List<List<String>> columns, double scale) {
+    private static void spreadHotKeys(FakeCatalog catalog, List<KeyCounts> tables) {
+        if (tables.stream().allMatch(counts -> counts.measureLargestShard() < 2)) {
+            return;
+        }
+        HotKeyMap hotKeys = HotKeyMapBuilder.buildMap(tables);
+        for (KeyCounts counts : tables) {
+            TableDefinition table = counts.table();
+            int columnId = Iterables.find(
+                            table.columns(),
+                            column -> JOINED_COLUMNS.contains(column.name()),
+                            table.columns().getLast())
+                    .id();
+            catalog.setDistribution(
+                    table.name().name(),
+                    ((Distribution.Hashed) table.distribution())
+                            .withSpread(new Spread(Spread.Mode.AUTOMATIC, columnId, hotKeys)));
+            double[] rowCounts = counts.predictShardRowCounts(hotKeys);
+            for (int shard = 0; shard < rowCounts.length; shard++) {
+                catalog.setShardRowCount(table.name().name(), shard, Math.round(rowCounts[shard]));
+            }
+        }
+    }
+
+    /** Returns the counts of the table's keys, or null unless they are skewed. */
+    private static @Nullable KeyCounts addTable(
+            FakeCatalog catalog, List<String> header, List<List<String>> columns, double scale) {
         String name = header.getFirst();
         long rowCount = parseCount(header.get(1), scale);
         int workerCount = catalog.getLiveWorkers().length;
@@ -69,18 +117,26 @@ final class FullClose {
             int first = shard * workerCount / shardCount;
             catalog.setReplicas(name, shard, first, (first + 1) % workerCount, (first + 2) % workerCount);
         }
-        if (keyIndex >= 0 && parseDouble(columns.get(keyIndex).getLast()) > 0) {
-            List<String> key = columns.get(keyIndex);
-            long keyCount = parseCount(key.get(2), scale);
-            double[] shares = new double[shardCount];
-            for (long rank = 1; rank <= keyCount; rank++) {
-                shares[KeyHash.getPartition(hashKey(key.getFirst(), rank), shardCount)] +=
-                        Math.log1p(1.0 / (double) rank) / Math.log1p((double) keyCount);
-            }
-            for (int shard = 0; shard < shardCount; shard++) {
-                catalog.setShardRowCount(name, shard, Math.round(shares[shard] * (double) rowCount));
+        if (keyIndex < 0 || parseDouble(columns.get(keyIndex).getLast()) == 0) {
+            return null;
+        }
+        List<String> key = columns.get(keyIndex);
+        long keyCount = parseCount(key.get(2), scale);
+        double[] rowCounts = new double[shardCount];
+        Map<Long, Long> rowCountsByKeyHash = new HashMap<>();
+        for (long rank = 1; rank <= keyCount; rank++) {
+            long keyHash = hashKey(key.getFirst(), rank);
+            double keyRowCount = (double) rowCount * Math.log1p(1.0 / (double) rank) / Math.log1p((double) keyCount);
+            rowCounts[KeyHash.getPartition(keyHash, shardCount)] += keyRowCount;
+            if (rank <= COUNTED_KEY_COUNT) {
+                rowCountsByKeyHash.put(keyHash, Math.round(keyRowCount));
             }
         }
+        long[] shardRowCounts = Arrays.stream(rowCounts).mapToLong(Math::round).toArray();
+        for (int shard = 0; shard < shardCount; shard++) {
+            catalog.setShardRowCount(name, shard, shardRowCounts[shard]);
+        }
+        return new KeyCounts(catalog.getTable(name), shardRowCounts, rowCountsByKeyHash);
     }
 
     private static ColumnStatistics parseStatistics(List<String> column, long rowCount, double scale) {

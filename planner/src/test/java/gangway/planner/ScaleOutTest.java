@@ -82,26 +82,30 @@ class ScaleOutTest {
         }
     }
 
-    /** The largest shards set a limit for the busiest worker that only another layout could lower. */
-    @ParameterizedTest(name = "workers={0} scale={1}")
+    /** With spread keys, the busiest workers are those that also hold the tables with a tenth as many shards. */
+    @ParameterizedTest(name = "workers={0} scale={1} spreadsHotKeys={2}")
     @CsvSource(textBlock = """
-            # workers, scale, tasks,  streams, GB,   the busiest worker's rows over the mean, the longest task in ms
-            24,        1,     6700,   14000,   23,   1.65, 250
-            400,       4,     64000,  145000,  95,   5,    400
-            400,       25,    70000,  550000,  560,  4.5,  650
-            1000,      4,     195000, 375000,  195,  10.5, 400
-            1000,      62,    290000, 1700000, 2700, 9,    1600
+            # workers, scale, spreads, tasks,  streams, GB,   the busiest worker's rows over the mean, the longest task in ms
+            24,        1,     false,   6700,   14000,   23,   1.65, 250
+            400,       4,     false,   64000,  145000,  95,   5,    400
+            400,       25,    false,   70000,  550000,  560,  4.5,  650
+            1000,      4,     false,   195000, 375000,  195,  10.5, 400
+            1000,      62,    false,   290000, 1700000, 2700, 9,    1600
+            400,       4,     true,    68000,  152000,  95,   2.3,  400
+            400,       25,    true,    77000,  570000,  560,  2.3,  650
+            1000,      4,     true,    205000, 395000,  200,  2.3,  400
             """)
     void boundsTheCostOfACloseOnBusyWorkers(
             int workerCount,
             double scale,
+            boolean spreadsHotKeys,
             long maxTaskCount,
             long maxStreamCount,
             double maxGigabytes,
             double maxSkew,
             long maxTaskMillis)
             throws IOException {
-        FakeCatalog catalog = FullClose.createCatalog(workerCount, scale);
+        FakeCatalog catalog = FullClose.createCatalog(workerCount, scale, spreadsHotKeys);
         List<BoundQuery> queries = new ArrayList<>();
         for (FullClose.Query query : FullClose.readQueries()) {
             queries.addAll(Collections.nCopies(

@@ -73,7 +73,8 @@ class VolatileCallTest {
         RandomGenerator random = new SplittableRandom(seed);
         for (int index = 0; index < RandomRelations.TABLE_COUNT; index++) {
             DistributedAnswerTest.fillTable(
-                    DistributedAnswerTest.createTable("t" + index, catalog, 8, random),
+                    DistributedAnswerTest.createTable(
+                            "t" + index, catalog, DistributedAnswerTest.listPlainLayouts(8), random),
                     cluster,
                     new StringJoiner(""),
                     random);

@@ -5,16 +5,17 @@ import gangway.columnar.DataType;
 import gangway.engine.context.BatchSink;
 import gangway.engine.vector.BatchBuffer;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Coalesces the rows for one receiver into batches. Confined to one driver. */
 final class OutputChannel {
     private final BatchSink sink;
     private final int worker;
-    private final int flushBytes;
+    private final IntSupplier flushBytes;
     private final BatchBuffer buffer;
 
-    OutputChannel(List<DataType> types, BatchSink sink, int worker, int flushBytes) {
+    OutputChannel(List<DataType> types, BatchSink sink, int worker, IntSupplier flushBytes) {
         this.sink = sink;
         this.worker = worker;
         this.flushBytes = flushBytes;
@@ -30,7 +31,7 @@ final class OutputChannel {
         }
         for (int appendedCount = 0; appendedCount < count; ) {
             appendedCount += buffer.appendRows(batch, selection, offset + appendedCount, count - appendedCount);
-            if (buffer.isFull() || buffer.getByteCount() >= flushBytes) {
+            if (buffer.isFull() || buffer.getByteCount() >= flushBytes.getAsInt()) {
                 flushRows();
             }
         }

@@ -34,13 +34,16 @@ public final class OutputOperator implements Operator {
     private final BatchSink sink;
     private final KeyHasher hasher;
     private final RowRouter router;
+    private final @Nullable SpreadRouter spreadRouter;
     private final MemoryReservation memory;
-    private final int flushBytes;
     /** The distinct receivers in ascending order. The first is always {@link Partitioning#NO_WORKER}. */
     private final int[] workerByChannel;
 
     private final int[] channelByPartition;
     private final @Nullable OutputChannel[] channels;
+
+    /** If only hot keys change their partition, few of the channels get rows. */
+    private int openChannelCount;
 
     private int[] channelIndexes = {};
     private int[] hotRows = {};
@@ -52,6 +55,7 @@ public final class OutputOperator implements Operator {
         memory = driver.resources().createReservation();
         int[] receivers = switch (partitioning) {
             case Partitioning.Hash hash -> hash.workerByPartition();
+            case Partitioning.Spread spread -> spread.workerByPartition();
             case Partitioning.ByShard byShard -> byShard.workerByShard();
             case Partitioning.Result _, Partitioning.Broadcast _ -> new int[] {Partitioning.NO_WORKER};
         };
@@ -67,16 +71,18 @@ public final class OutputOperator implements Operator {
         channelByPartition = new int[receivers.length];
         Arrays.setAll(channelByPartition, partition -> Arrays.binarySearch(workerByChannel, receivers[partition]));
         channels = new OutputChannel[workerByChannel.length];
-        flushBytes = BUFFERED_BYTES / Math.max(1, channels.length - 1);
         router = new RowRouter(channels.length);
-        hasher = new KeyHasher(
-                types, partitioning instanceof Partitioning.Hash hash ? Ints.toArray(hash.keyColumns()) : new int[0]);
+        hasher = new KeyHasher(types, Ints.toArray(partitioning.keyColumns()));
+        spreadRouter = partitioning instanceof Partitioning.Spread spread
+                ? new SpreadRouter(types, spread, channelByPartition)
+                : null;
     }
 
     @Override
     public void processBatch(Batch batch) {
         switch (partitioning) {
             case Partitioning.Hash hash -> routeByHash(batch, hash.hotKeys());
+            case Partitioning.Spread _ -> routeByHash(batch, Partitioning.HotKeys.NONE);
             case Partitioning.ByShard byShard -> routeByShard(batch, byShard);
             case Partitioning.Result _, Partitioning.Broadcast _ ->
                 getChannel(0).appendRows(batch, null, 0, batch.rowCount());
@@ -111,6 +117,7 @@ public final class OutputOperator implements Operator {
             }
         }
         Arrays.fill(channels, null);
+        openChannelCount = 0;
         memory.release();
     }
 
@@ -121,6 +128,8 @@ public final class OutputOperator implements Operator {
         LookupLoops.replaceIndexes(channelIndexes, batch.rowCount(), channelByPartition, 0);
         if (!hotKeys.hashes().isEmpty()) {
             routeHotKeys(batch, hashes, hotKeys);
+        } else if (spreadRouter != null) {
+            spreadRouter.routeHotKeys(batch, hashes, channelIndexes, this::getChannel);
         }
         appendToChannels(batch);
     }
@@ -170,7 +179,9 @@ public final class OutputOperator implements Operator {
     private OutputChannel getChannel(int channelIndex) {
         OutputChannel channel = channels[channelIndex];
         if (channel == null) {
-            channel = new OutputChannel(types, sink, workerByChannel[channelIndex], flushBytes);
+            openChannelCount++;
+            channel = new OutputChannel(
+                    types, sink, workerByChannel[channelIndex], () -> BUFFERED_BYTES / openChannelCount);
             channels[channelIndex] = channel;
         }
         return channel;

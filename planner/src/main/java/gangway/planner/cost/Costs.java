@@ -100,6 +100,22 @@ public final class Costs {
                 + weighWork(sideWork, Math.max(1.0 / consumerCount, largestKeyShare));
     }
 
+    /** Like {@link #estimateExchange}, if both sides have {@code taskCount} tasks, and only hot keys leave their workers. */
+    public static double estimateAlignedExchange(double transferWork, int taskCount, double largestKeyShare) {
+        double sideWork = transferWork + EXPECTED_OVERHEAD_FRACTION * estimateAlignedOverhead(taskCount) / 2;
+        return weighWork(sideWork, 1.0 / taskCount) + weighWork(sideWork, Math.max(1.0 / taskCount, largestKeyShare));
+    }
+
+    /**
+     * Returns whether one consumer beside each producer, which gets only hot keys over the network, costs less than a shuffle to
+     * {@code consumerCount} tasks.
+     */
+    public static boolean isAlignmentCheaper(double transferWork, int producerCount, int consumerCount) {
+        return consumerCount > 1
+                && estimateAlignedOverhead(producerCount) + EMPTY_TASK_WORK * (producerCount - consumerCount)
+                        < transferWork + estimateInputStreams(producerCount) * consumerCount;
+    }
+
     /** Returns the work that one more task adds to a stage whose tasks have {@code taskWork} and {@code streamCount} streams. */
     public static double estimateTaskOverhead(double taskWork, int streamCount) {
         return EMPTY_TASK_WORK + STREAM_WORK * streamCount + REPEATED_WORK_FRACTION * taskWork;
@@ -203,6 +219,11 @@ public final class Costs {
 
     private static double estimateInputStreams(int producerCount) {
         return STREAM_WORK * (producerCount > 2 * MAX_DIRECT_PEER_COUNT ? 2 * Math.sqrt(producerCount) : producerCount);
+    }
+
+    /** A producer has a stream to its own worker, and about one for hot keys. */
+    private static double estimateAlignedOverhead(int taskCount) {
+        return 2 * STREAM_WORK * taskCount;
     }
 
     private static double estimateDirectOverhead(int producerCount, int consumerCount) {

@@ -39,6 +39,7 @@ import gangway.plan.node.ScanColumn;
 import gangway.plan.node.ShardRule;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
+import gangway.planner.scan.ShardPruner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -190,7 +191,19 @@ final class NodeFormatter {
                         .formatDomain(new ColumnReference(0, domain.column().type()), domain.domain()))
                 .collect(joining(" AND "));
         return new Description(
-                "Scan " + table.name() + " " + names + (domains.isEmpty() ? "" : " where " + domains), names);
+                "Scan " + table.name() + " " + names + (domains.isEmpty() ? "" : " where " + domains)
+                        + formatSpread(table, scan),
+                names);
+    }
+
+    /** The keys themselves are row data, which the reader of a view may not be allowed to see. */
+    private static String formatSpread(TableDefinition table, TableScan scan) {
+        if (!ShardPruner.maySelectHotKey(table, scan.domains())) {
+            return "";
+        }
+        int spreadColumn = ShardRule.ByKey.fromTable(table).spreadColumn();
+        return " (hot keys spread by %s)"
+                .formatted(table.columns().get(spreadColumn).name());
     }
 
     private Description describeJoin(Join join, List<String> inputNames) {

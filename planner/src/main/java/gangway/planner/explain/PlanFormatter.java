@@ -11,6 +11,7 @@ import gangway.plan.Partitioning;
 import gangway.plan.PlanNotes;
 import gangway.plan.ResourceVector;
 import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.DataLayout;
 import gangway.planner.scheduling.Schedule;
@@ -93,10 +94,7 @@ public final class PlanFormatter {
         if (stage.isMaterialized()) {
             return "materialize";
         }
-        String destination = " to stage " + stage.consumerStageId()
-                + (stage.streamGroups().size() == 1
-                        ? ""
-                        : " in " + stage.streamGroups().size() + " groups");
+        String destination = " to stage " + stage.consumerStageId() + formatGroups(stage.streamGroups());
         return switch (stage.getOutput()) {
             case Partitioning.Result _ -> "result";
             case Partitioning.Broadcast _ ->
@@ -104,8 +102,30 @@ public final class PlanFormatter {
             case Partitioning.Hash hash ->
                 "shuffle by " + String.join(", ", Lists.transform(hash.keyColumns(), columnNames::get))
                         + formatHotKeys(hash.hotKeys()) + destination;
+            case Partitioning.Spread spread ->
+                "shuffle by %s (%s hot keys %s)%s"
+                        .formatted(
+                                String.join(", ", Lists.transform(spread.keyColumns(), columnNames::get)),
+                                spread.hotKeys().shardsByKeyHash().size(),
+                                spread.spreadColumn() == Partitioning.Spread.ALL_PARTS
+                                        ? "copied to their shards"
+                                        : "spread by " + columnNames.get(spread.spreadColumn()),
+                                destination);
             case Partitioning.ByShard _ -> "route by shard" + destination;
         };
+    }
+
+    /** The groups of a forwarded exchange have different worker maps, and those of an aligned one share theirs. */
+    private static String formatGroups(List<StreamGroup> groups) {
+        if (groups.size() == 1) {
+            return "";
+        }
+        return groups.getFirst().partitioning() instanceof Partitioning.Broadcast
+                        || !groups.getFirst()
+                                .partitioning()
+                                .equals(groups.getLast().partitioning())
+                ? " in " + groups.size() + " groups"
+                : ", moving only hot keys";
     }
 
     private static String formatHotKeys(Partitioning.HotKeys hotKeys) {

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.PlanNode.Aggregate;
-import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import java.util.Collections;
@@ -50,8 +49,7 @@ final class AggregatePlanner {
         List<ColumnReference> keys =
                 states.columns().subList(0, aggregation.keys().size());
         double groupCount = states.context().estimateGroups(keys, states.rowCount());
-        double stateCount = Cardinality.estimatePartialGroups(
-                groupCount, states.rowCount(), states.locality().taskCount());
+        double stateCount = states.locality().estimatePartialGroups(keys, groupCount, states.rowCount());
         boolean mergesLocally =
                 !states.locality().keepsGroupsTogether(keys) && stateCount < MAX_PARTIAL_FRACTION * states.rowCount();
         return mergeStates(
@@ -75,8 +73,7 @@ final class AggregatePlanner {
                 return disjoint;
             }
             // With many groups, each also has at least one row for each set of values.
-            double stateCount = Cardinality.estimatePartialGroups(
-                            groupCount, input.rowCount(), input.locality().taskCount())
+            double stateCount = input.locality().estimatePartialGroups(keys, groupCount, input.rowCount())
                     * (1 + aggregation.getCollectedArguments().size());
             // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
             boolean isPartialUseless = keys.size() == 1
@@ -127,7 +124,10 @@ final class AggregatePlanner {
             }
             grouped = keys.isEmpty()
                     ? states.gatherRows()
-                    : states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+                    : HotKeyGroups.colocateGroups(states, keys, aggregation.isDecomposable());
+            if (grouped == null) {
+                grouped = states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+            }
         }
         return aggregation.addMergingStep(grouped, Aggregate.Step.FINAL, groupCount);
     }

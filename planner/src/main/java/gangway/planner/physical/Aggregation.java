@@ -9,7 +9,6 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PartialLayout;
 import gangway.plan.node.PlanNode.Aggregate;
-import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
@@ -47,12 +46,12 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
     /** Estimates the output of a partial step in all tasks of {@code input}. */
     double estimatePartialRows(Subplan input) {
         return Stream.concat(Stream.of(List.<Expression>of()), getCollectedArguments().stream())
-                .mapToDouble(arguments -> Cardinality.estimatePartialGroups(
-                        input.context()
-                                .estimateGroups(
-                                        Lists.newArrayList(Iterables.concat(keys, arguments)), input.rowCount()),
-                        input.rowCount(),
-                        input.locality().taskCount()))
+                .map(arguments -> Lists.newArrayList(Iterables.concat(keys, arguments)))
+                .mapToDouble(groupKeys -> input.locality()
+                        .estimatePartialGroups(
+                                groupKeys,
+                                input.context().estimateGroups(groupKeys, input.rowCount()),
+                                input.rowCount()))
                 .sum();
     }
 
@@ -123,7 +122,7 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         if (locality.keepsGroupsTogether(keys)) {
             return Costs.weighWork(estimateWork(rowCount, groupCount / taskCount), 1.0 / taskCount);
         }
-        double stateCount = Cardinality.estimatePartialGroups(groupCount, rowCount, taskCount);
+        double stateCount = locality.estimatePartialGroups(keys, groupCount, rowCount);
         double transferWork =
                 Costs.estimateTransfer(stateCount, context.estimateRowBytes(keys) + Long.BYTES * measures.size());
         return Costs.weighWork(

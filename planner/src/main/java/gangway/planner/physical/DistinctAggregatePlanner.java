@@ -68,7 +68,8 @@ final class DistinctAggregatePlanner {
             }
             exchangeKeys.addAll(keys);
         }
-        return mergeDisjointValues(states.repartitionRows(exchangeKeys), aggregation, groupCount);
+        Subplan values = HotKeyGroups.locateCollectedValues(states, aggregation).repartitionRows(exchangeKeys);
+        return mergeDisjointValues(values, aggregation, groupCount);
     }
 
     /** Merges the output of a partial step in which no two tasks have the same value for the same group. */

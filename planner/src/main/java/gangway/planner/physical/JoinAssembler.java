@@ -207,7 +207,7 @@ final class JoinAssembler {
                         strategy.locality().taskCount());
                 yield (gathersFirst ? input.gatherRows() : input).broadcastRows();
             }
-            case REPARTITION -> {
+            case REPARTITION, SPREAD, COPY_TO_PARTS -> {
                 List<Expression> nullFilters = new ArrayList<>();
                 for (KeyPair key : strategy.partitionKeys()) {
                     double nullFraction =
@@ -220,10 +220,19 @@ final class JoinAssembler {
                         nullFilters.add(new Not(new IsNull(side.apply(key))));
                     }
                 }
-                yield input.addFilter(nullFilters)
-                        .repartitionRows(
-                                strategy.partitionKeys().stream().map(side).toList(),
-                                new Partitioning.HotKeys(strategy.hotKeyHashes(), /* isReplicated= */ isBuild));
+                Subplan rows = input.addFilter(nullFilters);
+                List<Expression> keys =
+                        strategy.partitionKeys().stream().map(side).toList();
+                if (movement == JoinStrategy.Movement.REPARTITION) {
+                    yield rows.repartitionRows(
+                            keys, new Partitioning.HotKeys(strategy.hotKeyHashes(), /* isReplicated= */ isBuild));
+                }
+                Spreading target = requireNonNull(
+                        (isBuild ? join.probe() : join.build()).locality().spreading());
+                yield rows.spreadRows(
+                        keys.subList(0, target.keys().size()),
+                        movement == JoinStrategy.Movement.SPREAD ? keys.getLast() : null,
+                        target);
             }
         };
         return moved.addColumns(join.condition().keys().stream().map(side).toList());

@@ -115,6 +115,9 @@ final class JoinEnumerator {
         if (locality.keepsGroupsTogether(keys)) {
             return groupCount;
         }
+        if (!locality.selectSpreadKey(keys).isEmpty()) {
+            return locality.estimatePartialGroups(keys, groupCount, inputRowCount);
+        }
         int tableCount = locality.taskCount() * Costs.estimatePartialTableCount(groupCount);
         double rowCount = Cardinality.estimatePartialGroups(groupCount, inputRowCount, tableCount);
         if (keys.size() > 1) {

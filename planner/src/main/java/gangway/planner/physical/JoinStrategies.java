@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.function.SpecialForms;
+import gangway.plan.node.JoinType;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinStrategy.Movement;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Enumerates and prices the correct ways to distribute one join. */
 final class JoinStrategies {
@@ -92,10 +94,22 @@ final class JoinStrategies {
     }
 
     private boolean areColocated() {
-        List<Set<Expression>> probeKeys = probe.locality.keys();
-        List<Set<Expression>> buildKeys = build.locality.keys();
-        return probe.locality.canShareStage(build.locality)
-                && !probeKeys.isEmpty()
+        Spreading probeSpreading = probe.locality.spreading();
+        Spreading buildSpreading = build.locality.spreading();
+        if (!probe.locality.canShareStage(build.locality)) {
+            return false;
+        }
+        if (probeSpreading == null || buildSpreading == null) {
+            return areEquated(probe.locality.keys(), build.locality.keys());
+        }
+        return probeSpreading.hasSameMap(buildSpreading)
+                && areEquated(probeSpreading.keys(), buildSpreading.keys())
+                && (!probeSpreading.dividesKeys()
+                        || areEquated(List.of(probeSpreading.spreadKeys()), List.of(buildSpreading.spreadKeys())));
+    }
+
+    private boolean areEquated(List<Set<Expression>> probeKeys, List<Set<Expression>> buildKeys) {
+        return !probeKeys.isEmpty()
                 && probeKeys.size() == buildKeys.size()
                 && IntStream.range(0, probeKeys.size())
                         .allMatch(index -> condition.getPartitionKeys().stream()
@@ -111,7 +125,7 @@ final class JoinStrategies {
         if (build.locality.isPartitioned() && condition.allowsReplicatedProbe()) {
             addStrategy(Movement.BROADCAST, Locality.REPLICATED, Movement.NONE, build.locality, List.of());
         }
-        List<KeyPair> probeKeys = matchKeys(probe.locality, KeyPair::probe);
+        List<KeyPair> probeKeys = matchKeys(probe.locality.keys(), KeyPair::probe);
         if (!probeKeys.isEmpty()) {
             addStrategy(
                     Movement.NONE,
@@ -120,7 +134,7 @@ final class JoinStrategies {
                     partitionBy(probeKeys, KeyPair::build, probe.locality.taskCount()),
                     probeKeys);
         }
-        List<KeyPair> buildKeys = matchKeys(build.locality, KeyPair::build);
+        List<KeyPair> buildKeys = matchKeys(build.locality.keys(), KeyPair::build);
         if (!buildKeys.isEmpty()) {
             addStrategy(
                     Movement.REPARTITION,
@@ -129,6 +143,8 @@ final class JoinStrategies {
                     build.locality,
                     buildKeys);
         }
+        addSpreadStrategies(/* isProbeSpread= */ true);
+        addSpreadStrategies(/* isProbeSpread= */ false);
         List<KeyPair> keys = condition.getPartitionKeys();
         if (!keys.isEmpty()) {
             double work = Costs.estimateTransfer(probe.rowCount, probe.rowBytes)
@@ -146,6 +162,95 @@ final class JoinStrategies {
                 addSkewStrategy(keys.getFirst(), taskCount);
             }
         }
+    }
+
+    /** Adds the strategies that use the distribution key of one side, if that is spread and joined on that key. */
+    private void addSpreadStrategies(boolean isProbeSpread) {
+        Locality spreadLocality = isProbeSpread ? probe.locality : build.locality;
+        Function<KeyPair, Expression> spreadSide = isProbeSpread ? KeyPair::probe : KeyPair::build;
+        Spreading spreading = spreadLocality.spreading();
+        List<KeyPair> keys = spreading == null ? List.of() : matchKeys(spreading.keys(), spreadSide);
+        if (spreading == null || keys.isEmpty()) {
+            return;
+        }
+        List<KeyPair> spreadKeys = matchKeys(List.of(spreading.spreadKeys()), spreadSide);
+        // Each part would emit a copied row that the join emits by itself, as an outer or anti join does.
+        if (!spreadKeys.isEmpty()
+                || (isProbeSpread ? condition.allowsReplicatedBuild() : condition.allowsReplicatedProbe())) {
+            addSpreadingMovement(isProbeSpread, spreading, keys, spreadKeys);
+        }
+        if (keys.size() < condition.getPartitionKeys().size()) {
+            int taskCount = spreadLocality.taskCount();
+            addStrategy(
+                    Movement.REPARTITION,
+                    partitionBy(keys, KeyPair::probe, taskCount),
+                    Movement.REPARTITION,
+                    partitionBy(keys, KeyPair::build, taskCount),
+                    keys);
+        }
+    }
+
+    /** Adds the strategy that leaves the spread side in place, and sends the other side's rows to its shards. */
+    private void addSpreadingMovement(
+            boolean isProbeSpread, Spreading spreading, List<KeyPair> keys, List<KeyPair> spreadKeys) {
+        Input spread = isProbeSpread ? probe : build;
+        Input moved = isProbeSpread ? build : probe;
+        Function<KeyPair, Expression> movedSide = isProbeSpread ? KeyPair::build : KeyPair::probe;
+        List<Expression> movedKeys = keys.stream().map(movedSide).toList();
+        Movement movement = spreadKeys.isEmpty() ? Movement.COPY_TO_PARTS : Movement.SPREAD;
+        int taskCount = spread.locality.taskCount();
+        // The joins that allow copies emit no moved row by itself, so their output has the locality of the spread side.
+        Locality movedLocality = spread.locality.withSpreading(
+                spreading.withKeys(movedKeys, spreadKeys.stream().map(movedSide).toList()));
+        double sentRowCount = moved.rowCount
+                * (spreadKeys.isEmpty()
+                        ? 1 + estimateCopiesPerRow(spreading, movedKeys, moved.rowCount, taskCount)
+                        : 1);
+        Input placed = new Input(movedLocality, sentRowCount, moved.rowBytes);
+        double joinWork = estimateJoinWork(
+                context, isProbeSpread ? probe : placed, isProbeSpread ? placed : build, condition, taskCount);
+        double cost = Costs.weighWork(joinWork, 1.0 / taskCount)
+                + estimateMovement(
+                        placed.moveTo(moved.locality),
+                        movement,
+                        0,
+                        taskCount,
+                        hasOrigin(moved, movedKeys, spreading.shardCount()));
+        // The output of an inner join takes the locality of the first input, and only the spread side knows its spread
+        // column.
+        boolean isSpreadFirst = isProbeSpread || condition.type() == JoinType.INNER;
+        if (Double.isFinite(cost)) {
+            strategies.add(new JoinStrategy(
+                    isProbeSpread ? Movement.NONE : movement,
+                    isProbeSpread ? movement : Movement.NONE,
+                    Stream.concat(keys.stream(), spreadKeys.stream()).toList(),
+                    List.of(),
+                    isSpreadFirst
+                            ? deriveLocality(spread.locality, movedLocality)
+                            : deriveLocality(movedLocality, spread.locality),
+                    cost));
+        }
+    }
+
+    /** Returns how many further copies of a row with {@code keys} the parts of the hot keys need, on average. */
+    private double estimateCopiesPerRow(Spreading spreading, List<Expression> keys, double rowCount, int taskCount) {
+        double copyCount = spreading.countParts() / context.estimateGroups(keys, rowCount);
+        if (keys.size() == 1) {
+            for (Map.Entry<Long, Double> entry :
+                    context.estimateValues(keys.getFirst()).frequentFractions().entrySet()) {
+                int partCount = spreading
+                        .hotKeys()
+                        .listShards(entry.getKey(), spreading.shardCount())
+                        .size();
+                copyCount += entry.getValue() * (partCount - 1);
+            }
+        }
+        return Math.min(copyCount, taskCount - 1);
+    }
+
+    /** Returns whether only hot keys move if {@code input} is sent by {@code keys} to {@code shardCount} partitions. */
+    private static boolean hasOrigin(Input input, List<Expression> keys, int shardCount) {
+        return input.locality.getShardCount() == shardCount && input.locality.findOrigin(keys) != null;
     }
 
     /** Adds a two-sided shuffle that spreads the probe side's hot keys, so that no key tells the task of a row. */
@@ -170,8 +275,8 @@ final class JoinStrategies {
                             estimateJoinWork(
                                     context, probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
                             1.0 / taskCount)
-                    + estimateMovement(probe, Movement.REPARTITION, 0, taskCount)
-                    + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount);
+                    + estimateMovement(probe, Movement.REPARTITION, 0, taskCount, /* isAligned= */ false)
+                    + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount, /* isAligned= */ false);
             strategies.add(new JoinStrategy(
                     Movement.REPARTITION, Movement.REPARTITION, List.of(key), hotKeyHashes, locality, cost));
         }
@@ -191,10 +296,14 @@ final class JoinStrategies {
                 estimateLargestShare(keys, KeyPair::build, condition.type().emitsUnmatchedBuildRows());
         double joinWork = estimateJoinWork(
                 context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
+        int shardCount = probe.locality.getShardCount();
+        boolean isAligned = (probe.locality.spreading() != null || build.locality.spreading() != null)
+                && hasOrigin(probe, Lists.transform(keys, KeyPair::probe), shardCount)
+                && hasOrigin(build, Lists.transform(keys, KeyPair::build), shardCount);
         double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, probeShare))
                 + (probeMovement == Movement.REPARTITION ? Costs.estimateSkew(joinWork, probeShare, taskCount) : 0)
-                + estimateMovement(probe, probeMovement, probeShare, taskCount)
-                + estimateMovement(build, buildMovement, buildShare, taskCount);
+                + estimateMovement(probe, probeMovement, probeShare, taskCount, isAligned)
+                + estimateMovement(build, buildMovement, buildShare, taskCount, isAligned);
         if (Double.isFinite(cost)) {
             strategies.add(new JoinStrategy(probeMovement, buildMovement, keys, List.of(), locality, cost));
         }
@@ -211,22 +320,22 @@ final class JoinStrategies {
         return share;
     }
 
-    private double estimateMovement(Input input, Movement movement, double largestKeyShare, int consumerCount) {
+    private double estimateMovement(
+            Input input, Movement movement, double largestKeyShare, int consumerCount, boolean isAligned) {
         int producerCount = input.locality.taskCount();
         double transferWork = Costs.estimateTransfer(input.rowCount, input.rowBytes);
         return switch (movement) {
             case NONE -> 0;
             case GATHER -> Costs.estimateExchange(transferWork, producerCount, 1, 1);
             case BROADCAST -> Costs.estimateBroadcast(transferWork, producerCount, consumerCount);
-            case REPARTITION ->
-                Costs.estimateExchange(
-                        transferWork
-                                + context.estimateTextHashing(
-                                                Lists.transform(condition.keys(), KeyPair::probe), input.rowCount)
-                                        / 2,
-                        producerCount,
-                        consumerCount,
-                        largestKeyShare);
+            case REPARTITION, SPREAD, COPY_TO_PARTS -> {
+                double work = transferWork
+                        + context.estimateTextHashing(Lists.transform(condition.keys(), KeyPair::probe), input.rowCount)
+                                / 2;
+                yield isAligned
+                        ? Costs.estimateAlignedExchange(work, Math.max(producerCount, consumerCount), largestKeyShare)
+                        : Costs.estimateExchange(work, producerCount, consumerCount, largestKeyShare);
+            }
         };
     }
 
@@ -239,16 +348,16 @@ final class JoinStrategies {
                 Locality.FREE_SCHEME, keys.stream().map(side).toList(), taskCount);
     }
 
-    /** Returns one join key for each key column of {@code locality}, or none if a key column is not joined. */
-    private List<KeyPair> matchKeys(Locality locality, Function<KeyPair, Expression> side) {
+    /** Returns one join key for each of {@code keySets}, or none if a key column is not joined. */
+    private List<KeyPair> matchKeys(List<Set<Expression>> keySets, Function<KeyPair, Expression> side) {
         List<KeyPair> matchedKeys = new ArrayList<>();
-        for (Set<Expression> equalKeys : locality.keys()) {
+        for (Set<Expression> equalKeys : keySets) {
             condition.getPartitionKeys().stream()
                     .filter(key -> equalKeys.contains(Locality.stripCasts(side.apply(key))))
                     .findFirst()
                     .ifPresent(matchedKeys::add);
         }
-        return matchedKeys.size() == locality.keys().size() ? matchedKeys : List.of();
+        return matchedKeys.size() == keySets.size() ? matchedKeys : List.of();
     }
 
     /** The key of a side that is padded with NULLs no longer tells the partition of a row. */

@@ -21,6 +21,10 @@ record JoinStrategy(
         NONE,
         GATHER,
         BROADCAST,
-        REPARTITION
+        REPARTITION,
+        /** To the shards of the other side, which is spread. The last partition key is equated with its spread column. */
+        SPREAD,
+        /** The same without that key, so that a row of a hot key goes to all of its parts. */
+        COPY_TO_PARTS
     }
 }

@@ -1,15 +1,22 @@
 package gangway.planner.physical;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Sets;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Cast;
+import gangway.plan.catalog.HotKeyMap;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.template.RowOrigin;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the rows of a subplan are divided between the tasks of its stage.
@@ -19,13 +26,20 @@ import java.util.Set;
  * @param keys the hash key that gives the partition of each row, as the equal expressions of each key column; empty if
  *     there is none
  * @param taskCount an estimate
+ * @param spreading what is known if hot keys are spread. {@code keys} is then empty, so a rule that ignores this
+ *     component assumes no locality.
  */
-record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount) {
+record Locality(
+        Kind kind,
+        int scheme,
+        List<Set<Expression>> keys,
+        int taskCount,
+        @Nullable Spreading spreading) {
     /** The scheme of a hash exchange, which produces whatever partitions its consumer stage has. */
     static final int FREE_SCHEME = 0;
 
-    static final Locality REPLICATED = new Locality(Kind.REPLICATED, FREE_SCHEME, List.of(), 1);
-    static final Locality SINGLE = new Locality(Kind.SINGLE, FREE_SCHEME, List.of(), 1);
+    static final Locality REPLICATED = new Locality(Kind.REPLICATED, FREE_SCHEME, List.of(), 1, null);
+    static final Locality SINGLE = new Locality(Kind.SINGLE, FREE_SCHEME, List.of(), 1, null);
 
     enum Kind {
         /** Every task has the same, complete rows, whatever the number of tasks. */
@@ -36,12 +50,16 @@ record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount
         PARTITIONED
     }
 
+    Locality {
+        checkArgument(spreading == null || keys.isEmpty(), "keys %s do not give the partition of spread rows", keys);
+    }
+
     static Locality createPartitioned(int scheme, List<? extends Expression> keys, int taskCount) {
-        return new Locality(
-                Kind.PARTITIONED,
-                scheme,
-                keys.stream().map(key -> Set.of(stripCasts(key))).toList(),
-                taskCount);
+        return new Locality(Kind.PARTITIONED, scheme, toKeySets(keys), taskCount, null);
+    }
+
+    static List<Set<Expression>> toKeySets(List<? extends Expression> keys) {
+        return keys.stream().map(key -> Set.of(stripCasts(key))).toList();
     }
 
     boolean isPartitioned() {
@@ -77,11 +95,49 @@ record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount
 
     /** Returns this partitioning with a scheme that only the readers of the materialized result {@code resultId} have. */
     Locality withMaterializedScheme(int resultId) {
-        return new Locality(kind, Integer.MIN_VALUE + resultId, keys, taskCount);
+        return new Locality(kind, Integer.MIN_VALUE + resultId, keys, taskCount, spreading);
     }
 
     Locality withKeys(List<Set<Expression>> newKeys) {
-        return new Locality(kind, scheme, newKeys, taskCount);
+        return new Locality(kind, scheme, newKeys, taskCount, null);
+    }
+
+    Locality withSpreading(Spreading newSpreading) {
+        return new Locality(kind, scheme, List.of(), taskCount, newSpreading);
+    }
+
+    /** Returns the number of partitions if they are shards, and otherwise 0. */
+    int getShardCount() {
+        return spreading == null ? Math.max(0, scheme) : spreading.shardCount();
+    }
+
+    /** Returns where the rows are if an exchange by {@code exchangeKeys} can leave all but hot keys in place, or else null. */
+    @Nullable
+    RowOrigin findOrigin(List<? extends Expression> exchangeKeys) {
+        List<Set<Expression>> shardKeys = spreading == null ? keys : spreading.keys();
+        boolean isShardKey = getShardCount() > 1
+                && shardKeys.size() == exchangeKeys.size()
+                && IntStream.range(0, shardKeys.size())
+                        .allMatch(index -> shardKeys.get(index).contains(stripCasts(exchangeKeys.get(index))));
+        return isShardKey
+                ? new RowOrigin(spreading == null ? HotKeyMap.EMPTY : spreading.hotKeys(), getShardCount())
+                : null;
+    }
+
+    /** Returns one of {@code expressions} for each column of the distribution key of spread rows, or none if one lacks. */
+    List<Expression> selectSpreadKey(List<? extends Expression> expressions) {
+        return spreading == null ? List.of() : selectKey(spreading.keys(), expressions);
+    }
+
+    private static List<Expression> selectKey(List<Set<Expression>> keySets, List<? extends Expression> expressions) {
+        List<Expression> selected = new ArrayList<>();
+        for (Set<Expression> equalKeys : keySets) {
+            expressions.stream()
+                    .filter(expression -> equalKeys.contains(stripCasts(expression)))
+                    .findFirst()
+                    .ifPresent(selected::add);
+        }
+        return selected.size() == keySets.size() ? selected : List.of();
     }
 
     /** Returns whether rows that agree on {@code groupKeys} are in the same task. */
@@ -89,25 +145,29 @@ record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount
         if (!isPartitioned()) {
             return true;
         }
-        List<Expression> strippedKeys =
-                groupKeys.stream().map(Locality::stripCasts).toList();
-        return !keys.isEmpty() && keys.stream().noneMatch(key -> Collections.disjoint(key, strippedKeys));
+        return spreading == null
+                ? !selectKey(keys, groupKeys).isEmpty()
+                : !selectSpreadKey(groupKeys).isEmpty() && spreading.isDeterminedBy(groupKeys);
+    }
+
+    /** Estimates the output of one partial aggregation by {@code groupKeys} in each task. */
+    double estimatePartialGroups(List<? extends Expression> groupKeys, double groupCount, double rowCount) {
+        double stateCount = Cardinality.estimatePartialGroups(groupCount, rowCount, taskCount);
+        return spreading == null || selectSpreadKey(groupKeys).isEmpty()
+                ? stateCount
+                : Math.min(stateCount, groupCount + spreading.countParts());
     }
 
     /** Records that {@code alias} equals {@code expression} in every row. */
     Locality addEquality(Expression expression, Expression alias) {
         Expression stripped = stripCasts(expression);
-        Locality result = this;
-        for (int index = 0; index < keys.size(); index++) {
-            if (keys.get(index).contains(stripped)) {
-                Set<Expression> equalKeys = new HashSet<>(keys.get(index));
-                equalKeys.add(stripCasts(alias));
-                List<Set<Expression>> newKeys = new ArrayList<>(result.keys);
-                newKeys.set(index, equalKeys);
-                result = withKeys(newKeys);
-            }
+        UnaryOperator<Set<Expression>> aliasAdder = equalKeys -> equalKeys.contains(stripped)
+                ? Sets.union(equalKeys, Set.of(stripCasts(alias))).immutableCopy()
+                : equalKeys;
+        if (spreading != null) {
+            return withSpreading(spreading.mapKeys(aliasAdder));
         }
-        return result;
+        return keys.isEmpty() ? this : withKeys(keys.stream().map(aliasAdder).toList());
     }
 
     /** Removes the casts that change neither the hash of a value nor which values are equal. */

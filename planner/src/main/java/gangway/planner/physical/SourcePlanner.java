@@ -31,6 +31,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the operators that produce rows: scans, constant rows and set-returning functions. */
@@ -157,18 +158,28 @@ final class SourcePlanner {
         }
         List<Integer> columnIds =
                 scan.template().columns().stream().map(ScanColumn::id).toList();
-        List<ColumnReference> keys = table.distribution() instanceof Distribution.Hashed hashed
-                        && hashed.getHotKeys().isEmpty()
-                        && columnIds.containsAll(hashed.columnIds())
-                ? hashed.columnIds().stream()
-                        .map(columnId -> columns.get(columnIds.indexOf(columnId)))
-                        .toList()
-                : List.of();
+        List<ColumnReference> keys =
+                table.distribution() instanceof Distribution.Hashed hashed && columnIds.containsAll(hashed.columnIds())
+                        ? hashed.columnIds().stream()
+                                .map(columnId -> columns.get(columnIds.indexOf(columnId)))
+                                .toList()
+                        : List.of();
         int scheme =
                 assumesColocation ? table.getShardCount() : -1 - scan.template().scanId();
         long shardCount = scan.shards().stream()
                 .filter(shard -> context.getShardRowCount(table, shard) > 0)
                 .count();
-        return Locality.createPartitioned(scheme, keys, Math.clamp(shardCount, 1, context.getWorkerCount()));
+        Locality locality =
+                Locality.createPartitioned(scheme, keys, Math.clamp(shardCount, 1, context.getWorkerCount()));
+        if (keys.isEmpty() || !scan.maySelectHotKey()) {
+            return locality;
+        }
+        Distribution layout = table.distribution();
+        int spreadIndex = columnIds.indexOf(layout.listShardColumnIds().getLast());
+        return locality.withSpreading(new Spreading(
+                locality.keys(),
+                spreadIndex < 0 ? Set.of() : Set.of(columns.get(spreadIndex)),
+                layout.getHotKeys(),
+                layout.shardCount()));
     }
 }

@@ -24,6 +24,7 @@ import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.cost.ExpressionCosts;
 import gangway.planner.cost.Selectivity;
+import gangway.planner.template.RowOrigin;
 import gangway.planner.template.StageTemplate;
 import gangway.sql.algebra.Predicates;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A physical plan whose top stage is still open.
@@ -212,12 +215,12 @@ record Subplan(
     /** Brings all rows to one task. */
     Subplan gatherRows() {
         return locality.isPartitioned()
-                ? addExchange(new Partitioning.Broadcast(), Locality.SINGLE)
+                ? addExchange(new Partitioning.Broadcast(), null, Locality.SINGLE)
                 : forbidReplication();
     }
 
     Subplan broadcastRows() {
-        return addExchange(new Partitioning.Broadcast(), Locality.REPLICATED);
+        return addExchange(new Partitioning.Broadcast(), null, Locality.REPLICATED);
     }
 
     /** Partitions the rows by the hash of {@code keys}, of which there is at least one. */
@@ -227,14 +230,42 @@ record Subplan(
 
     Subplan repartitionRows(List<? extends Expression> keys, Partitioning.HotKeys hotKeys) {
         Extension extension = addColumns(keys.stream().map(Locality::stripCasts).toList());
-        double consumerWork = 2 * Costs.estimateTransfer(rowCount, getRowBytes());
-        int taskCount = Costs.chooseTaskCount(consumerWork, locality.taskCount(), context.getWorkerCount());
+        boolean isByHash = hotKeys.hashes().isEmpty();
         return extension
                 .plan
                 .addExchange(
                         new Partitioning.Hash(extension.positions, new int[0], hotKeys),
+                        isByHash && locality.spreading() != null ? locality.findOrigin(keys) : null,
                         Locality.createPartitioned(
-                                Locality.FREE_SCHEME, hotKeys.hashes().isEmpty() ? keys : List.of(), taskCount))
+                                Locality.FREE_SCHEME, isByHash ? keys : List.of(), estimateShuffleWidth()))
+                .addProjection(columns);
+    }
+
+    /** Returns the number of tasks that would receive a shuffle of the rows. */
+    int estimateShuffleWidth() {
+        double consumerWork = 2 * Costs.estimateTransfer(rowCount, getRowBytes());
+        return Costs.chooseTaskCount(consumerWork, locality.taskCount(), context.getWorkerCount());
+    }
+
+    /**
+     * Sends the rows to the shards that the map of {@code target} gives for {@code keys} and {@code spreadKey}. If that is null,
+     * each part of a hot key gets all rows of the key, so they may only be joined with rows that are spread by that map.
+     */
+    Subplan spreadRows(List<? extends Expression> keys, @Nullable Expression spreadKey, Spreading target) {
+        List<Expression> spreadKeys = spreadKey == null ? List.of() : List.of(spreadKey);
+        Extension extension = addColumns(Stream.concat(keys.stream(), spreadKeys.stream())
+                .map(Locality::stripCasts)
+                .toList());
+        Partitioning output = new Partitioning.Spread(
+                List.copyOf(extension.positions.subList(0, keys.size())),
+                spreadKey == null ? Partitioning.Spread.ALL_PARTS : extension.positions.getLast(),
+                target.hotKeys(),
+                new int[0]);
+        Locality newLocality = Locality.createPartitioned(target.shardCount(), List.of(), locality.taskCount());
+        return extension
+                .plan
+                .addExchange(
+                        output, locality.findOrigin(keys), newLocality.withSpreading(target.withKeys(keys, spreadKeys)))
                 .addProjection(columns);
     }
 
@@ -243,11 +274,19 @@ record Subplan(
         if (locality.keepsGroupsTogether(keys)) {
             return this;
         }
-        return keys.isEmpty() ? gatherRows() : repartitionRows(keys);
+        if (keys.isEmpty()) {
+            return gatherRows();
+        }
+        Subplan regrouped = HotKeyGroups.colocateGroups(this, keys, /* isAggregated= */ false);
+        return regrouped == null ? repartitionRows(keys) : regrouped;
     }
 
     /** Closes the open stage, and returns its id. */
     int finishStage(Partitioning output) {
+        return finishStage(output, null);
+    }
+
+    private int finishStage(Partitioning output, @Nullable RowOrigin origin) {
         double rowBytes = getRowBytes();
         return context.addStage(new StageTemplate(
                 node,
@@ -255,12 +294,15 @@ record Subplan(
                 locality.hasFreeWidth(),
                 work + Costs.estimateTransfer(rowCount, rowBytes),
                 rowCount,
-                rowBytes));
+                rowBytes,
+                origin,
+                locality.getShardCount()));
     }
 
-    private Subplan addExchange(Partitioning output, Locality newLocality) {
+    private Subplan addExchange(Partitioning output, @Nullable RowOrigin origin, Locality newLocality) {
         PlanNode source = new ExchangeSource(
-                finishStage(output), columns.stream().map(Expression::type).toList());
+                finishStage(output, origin),
+                columns.stream().map(Expression::type).toList());
         return new Subplan(
                 context, source, columns, newLocality, rowCount, Costs.estimateTransfer(rowCount, getRowBytes()));
     }

@@ -121,6 +121,9 @@ final class WindowPlanner {
                 ? partitionCount
                         * (limit + tieCount)
                         * (input.locality().keepsGroupsTogether(keys)
+                                        || !input.locality()
+                                                .selectSpreadKey(keys)
+                                                .isEmpty()
                                 ? 1
                                 : input.locality().taskCount())
                 : input.rowCount();

@@ -33,19 +33,9 @@ public final class ShardPruner {
         if (!(table.distribution() instanceof Distribution.Hashed hashed)) {
             return getAllShards(table.getShardCount());
         }
-        // Combining a hash with the prefix 0 leaves it unchanged.
-        long[] keyHashes = {0};
-        for (int columnId : hashed.columnIds()) {
-            long[] columnHashes = findValueHashes(columnId, domains);
-            if (columnHashes == null || (long) keyHashes.length * columnHashes.length > MAX_COMBINATION_COUNT) {
-                return getAllShards(hashed.shardCount());
-            }
-            long[] prefixHashes = keyHashes;
-            keyHashes = new long[prefixHashes.length * columnHashes.length];
-            Arrays.setAll(
-                    keyHashes,
-                    index -> KeyHash.combineHashes(
-                            prefixHashes[index / columnHashes.length], columnHashes[index % columnHashes.length]));
+        long[] keyHashes = findKeyHashes(hashed, domains);
+        if (keyHashes == null) {
+            return getAllShards(hashed.shardCount());
         }
         HotKeyMap hotKeys = hashed.getHotKeys();
         long[] spreadHashes =
@@ -61,6 +51,17 @@ public final class ShardPruner {
             }
         }
         return shards;
+    }
+
+    /** Returns whether a row that satisfies all {@code domains} can have a hot key. */
+    public static boolean maySelectHotKey(TableDefinition table, List<ColumnDomain> domains) {
+        if (!(table.distribution() instanceof Distribution.Hashed hashed)
+                || hashed.getHotKeys().isEmpty()) {
+            return false;
+        }
+        long[] keyHashes = findKeyHashes(hashed, domains);
+        return keyHashes == null
+                || Arrays.stream(keyHashes).anyMatch(hashed.getHotKeys().shardsByKeyHash()::containsKey);
     }
 
     /** Returns the shards to which the complete rows in {@code batches} belong, or none unless the table is hashed. */
@@ -89,6 +90,25 @@ public final class ShardPruner {
             hash = KeyHash.combineHashes(hash, KeyHash.hashValue(value));
         }
         return hash;
+    }
+
+    /** Returns the hashes of all keys that satisfy {@code domains}, or null if they are unknown or too many. */
+    private static long @Nullable [] findKeyHashes(Distribution.Hashed hashed, List<ColumnDomain> domains) {
+        // Combining a hash with the prefix 0 leaves it unchanged.
+        long[] keyHashes = {0};
+        for (int columnId : hashed.columnIds()) {
+            long[] columnHashes = findValueHashes(columnId, domains);
+            if (columnHashes == null || (long) keyHashes.length * columnHashes.length > MAX_COMBINATION_COUNT) {
+                return null;
+            }
+            long[] prefixHashes = keyHashes;
+            keyHashes = new long[prefixHashes.length * columnHashes.length];
+            Arrays.setAll(
+                    keyHashes,
+                    index -> KeyHash.combineHashes(
+                            prefixHashes[index / columnHashes.length], columnHashes[index % columnHashes.length]));
+        }
+        return keyHashes;
     }
 
     private static long @Nullable [] findValueHashes(int columnId, List<ColumnDomain> domains) {

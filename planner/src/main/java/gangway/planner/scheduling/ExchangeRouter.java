@@ -46,6 +46,14 @@ final class ExchangeRouter {
     @Nullable
     StageDraft routeExchange(StageDraft producer, int[] consumers, @Nullable PlanNode reader) {
         int[] producers = producer.workers;
+        List<StreamGroup> alignedGroups = AlignedStreams.createGroups(producer, consumers);
+        long alignedStreamCount = alignedGroups.stream()
+                .mapToLong(group -> group.consumers().length)
+                .sum();
+        if (!alignedGroups.isEmpty() && alignedStreamCount <= (long) MAX_DIRECT_WIDTH_WITHOUT_MESH * producers.length) {
+            producer.streamGroups.addAll(alignedGroups);
+            return null;
+        }
         double transferWork = Costs.estimateTransfer(producer.template.rowCount(), producer.template.rowBytes());
         boolean isRequired = isTooWide(producers.length, consumers.length)
                 || (reader instanceof TopN

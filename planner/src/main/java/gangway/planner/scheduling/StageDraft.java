@@ -76,10 +76,10 @@ final class StageDraft {
         return shardCount;
     }
 
-    /** Returns whether the stage sends or receives hash partitions. */
+    /** Returns whether the stage sends or receives hash partitions, with a stream for each pair of tasks. */
     boolean isShuffled() {
         return Stream.concat(Stream.of(this), producers.stream())
-                .anyMatch(stage -> stage.template.output() instanceof Partitioning.Hash);
+                .anyMatch(stage -> !stage.template.output().keyColumns().isEmpty() && stage.template.origin() == null);
     }
 
     /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */

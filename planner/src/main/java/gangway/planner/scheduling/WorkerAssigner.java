@@ -66,9 +66,9 @@ final class WorkerAssigner {
             if (stage.materializedSource != null) {
                 assignReader(stage, stage.materializedSource);
             } else if (!isBoundToShards(stage)) {
-                int[] workers = chooseFreeWorkers(stage, eligibleWorkers);
+                int[] workers = chooseUnboundWorkers(stage, eligibleWorkers);
                 stage.assignWorkers(workers, toBitSet(workers));
-            } else if (!assignShards(stage, eligibleWorkers)) {
+            } else if (!assignShards(stage, eligibleWorkers, findAlignedWorkers(stage, stages))) {
                 return false;
             }
             usedWorkers.or(toBitSet(stage.workers));
@@ -78,13 +78,71 @@ final class WorkerAssigner {
 
     /** A partition that {@code source} has pruned still needs a task, for the rows that {@code reader} gets from exchanges. */
     private static void assignReader(StageDraft reader, StageDraft source) {
-        int[] workerByPartition = source.workerByPartition.clone();
-        for (int partition = 0; partition < workerByPartition.length; partition++) {
-            if (workerByPartition[partition] == Partitioning.NO_WORKER) {
-                workerByPartition[partition] = source.workers[partition % source.workers.length];
+        reader.assignWorkers(completeWorkerMap(source.workerByPartition, source.workers), toBitSet(source.workers));
+    }
+
+    /** Returns {@code workerMap} with one of {@code workers}, which ascend, wherever it has none of them. */
+    private static int[] completeWorkerMap(int[] workerMap, int[] workers) {
+        int[] completedMap = workerMap.clone();
+        for (int partition = 0; partition < completedMap.length; partition++) {
+            if (Arrays.binarySearch(workers, completedMap[partition]) < 0) {
+                completedMap[partition] = workers[partition % workers.length];
             }
         }
-        reader.assignWorkers(workerByPartition, toBitSet(source.workers));
+        return completedMap;
+    }
+
+    /**
+     * Returns the worker of each partition of a stage without sharded tables. If it receives rows whose keys stay in their
+     * shards, except for hot ones, it can have the partitions and the workers of their producer.
+     */
+    private int[] chooseUnboundWorkers(StageDraft stage, BitSet eligibleWorkers) {
+        List<StageDraft> shuffled = stage.producers.stream()
+                .filter(producer -> !producer.template.output().keyColumns().isEmpty())
+                .sorted(Comparator.comparingDouble(producer -> -producer.template.rowCount()))
+                .toList();
+        int shardCount = stage.template.shardCount();
+        if (shardCount == 0) {
+            int[] workers = chooseFreeWorkers(stage, eligibleWorkers);
+            if (!isAlignmentCheaper(shuffled, workers.length)) {
+                return workers;
+            }
+            shardCount = shuffled.getFirst().workerByPartition.length;
+        }
+        int[] workerMap = new int[shardCount];
+        Arrays.fill(workerMap, Partitioning.NO_WORKER);
+        for (StageDraft producer : shuffled.reversed()) {
+            workerMap = producer.workerByPartition.length == shardCount ? producer.workerByPartition : workerMap;
+        }
+        int[] workers =
+                toBitSet(workerMap).stream().filter(eligibleWorkers::get).toArray();
+        return completeWorkerMap(workerMap, workers.length == 0 ? findUsedWorkers(eligibleWorkers) : workers);
+    }
+
+    private static boolean isAlignmentCheaper(List<StageDraft> producers, int consumerCount) {
+        if (producers.isEmpty()) {
+            return false;
+        }
+        StageDraft largest = producers.getFirst();
+        return producers.stream()
+                        .allMatch(producer -> producer.template.origin() != null
+                                && producer.workerByPartition.length == largest.workerByPartition.length)
+                && Costs.isAlignmentCheaper(
+                        Costs.estimateTransfer(largest.template.rowCount(), largest.template.rowBytes()),
+                        largest.workers.length,
+                        consumerCount);
+    }
+
+    /** Returns the workers that a stage on the other side of an aligned exchange of {@code stage} has for its partitions, or none. */
+    private static int[] findAlignedWorkers(StageDraft stage, List<StageDraft> stages) {
+        for (StageDraft other : stages) {
+            boolean isAligned = (stage.template.origin() != null && other.producers.contains(stage))
+                    || (other.template.origin() != null && stage.producers.contains(other));
+            if (isAligned && other.workerByPartition.length == stage.getShardCount()) {
+                return other.workerByPartition;
+            }
+        }
+        return NO_CANDIDATES;
     }
 
     private static boolean isBoundToShards(StageDraft stage) {
@@ -111,7 +169,7 @@ final class WorkerAssigner {
         return workers;
     }
 
-    private boolean assignShards(StageDraft stage, BitSet eligibleWorkers) {
+    private boolean assignShards(StageDraft stage, BitSet eligibleWorkers, int[] alignedWorkers) {
         BitSet partitions = ActivePartitions.findPartitions(stage);
         int[][] candidatesByPartition = new int[stage.getShardCount()][];
         Arrays.fill(candidatesByPartition, NO_CANDIDATES);
@@ -133,6 +191,10 @@ final class WorkerAssigner {
             candidatesByPartition[partition] = removeAvoidedWorkers(filterWorkers(replicas, eligibleWorkers::get));
             if (candidatesByPartition[partition].length == 0) {
                 return false;
+            }
+            if (alignedWorkers.length > 0
+                    && Ints.contains(candidatesByPartition[partition], alignedWorkers[partition])) {
+                candidatesByPartition[partition] = new int[] {alignedWorkers[partition]};
             }
         }
         ReplicaChooser chooser = new ReplicaChooser(candidatesByPartition, loads, random);

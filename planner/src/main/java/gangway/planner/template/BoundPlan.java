@@ -23,13 +23,7 @@ public record BoundPlan(
     /** Applies {@code mapper} to the root node of each stage. */
     public BoundPlan mapRoots(UnaryOperator<PlanNode> mapper) {
         List<StageTemplate> mappedStages = stages.stream()
-                .map(stage -> new StageTemplate(
-                        mapper.apply(stage.root()),
-                        stage.output(),
-                        stage.hasFreeWidth(),
-                        stage.work(),
-                        stage.rowCount(),
-                        stage.rowBytes()))
+                .map(stage -> stage.withRoot(mapper.apply(stage.root()), stage.work()))
                 .toList();
         return new BoundPlan(mappedStages, scans, write);
     }

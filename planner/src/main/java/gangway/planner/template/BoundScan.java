@@ -10,6 +10,7 @@ import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNodes;
 import gangway.plan.node.ScanColumn;
+import gangway.planner.scan.ShardPruner;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +32,11 @@ public record BoundScan(
         double emittedRowCount,
         double rowCount,
         double work) {
+    /** Returns whether a row may be outside the shard that the hash of its key gives. */
+    public boolean maySelectHotKey() {
+        return ShardPruner.maySelectHotKey(template.table(), domains);
+    }
+
     /** Returns the nodes that compute {@code outputs}. The scan does not emit a column that only a domain uses. */
     PlanNode createNodes(List<Expression> outputs) {
         BitSet usedColumns = new BitSet();

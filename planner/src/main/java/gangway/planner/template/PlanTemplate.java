@@ -50,7 +50,10 @@ public record PlanTemplate(
         for (BoundScan plannedScan : plannedScans) {
             BoundScan scan = plannedScan.template().bindValues(bindings, layout);
             double ratio = computeRatio(scan.rowCount(), plannedScan.rowCount());
-            if (ratio > MAX_ESTIMATE_RATIO || ratio < 1 / MAX_ESTIMATE_RATIO) {
+            // A plan for keys that are not hot assumes that each key is in one shard.
+            if (ratio > MAX_ESTIMATE_RATIO
+                    || ratio < 1 / MAX_ESTIMATE_RATIO
+                    || scan.maySelectHotKey() != plannedScan.maySelectHotKey()) {
                 return null;
             }
             scans.add(scan);
@@ -72,13 +75,7 @@ public record PlanTemplate(
         double workRatio = computeRatio(sumRowCounts(scans), sumRowCounts(plannedScans));
         List<StageTemplate> boundStages = new ArrayList<>();
         for (StageTemplate stage : stages) {
-            boundStages.add(new StageTemplate(
-                    bindNode(stage.root(), bindings, scans),
-                    stage.output(),
-                    stage.hasFreeWidth(),
-                    stage.work() * workRatio,
-                    stage.rowCount(),
-                    stage.rowBytes()));
+            boundStages.add(stage.withRoot(bindNode(stage.root(), bindings, scans), stage.work() * workRatio));
         }
         return new BoundPlan(boundStages, scans, write);
     }

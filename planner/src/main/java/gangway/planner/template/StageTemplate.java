@@ -2,6 +2,7 @@ package gangway.planner.template;
 
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage before workers are chosen.
@@ -11,6 +12,24 @@ import gangway.plan.node.PlanNode;
  * @param work the estimated work of all its tasks
  * @param rowCount the estimated number of output rows
  * @param rowBytes the estimated size of an output row
+ * @param origin null unless {@code output} can leave all but hot keys in their partitions
+ * @param shardCount the number of partitions if they must be shards, even though the stage may scan no table; otherwise 0
  */
 public record StageTemplate(
-        PlanNode root, Partitioning output, boolean hasFreeWidth, double work, double rowCount, double rowBytes) {}
+        PlanNode root,
+        Partitioning output,
+        boolean hasFreeWidth,
+        double work,
+        double rowCount,
+        double rowBytes,
+        @Nullable RowOrigin origin,
+        int shardCount) {
+    public StageTemplate(
+            PlanNode root, Partitioning output, boolean hasFreeWidth, double work, double rowCount, double rowBytes) {
+        this(root, output, hasFreeWidth, work, rowCount, rowBytes, null, 0);
+    }
+
+    StageTemplate withRoot(PlanNode newRoot, double newWork) {
+        return new StageTemplate(newRoot, output, hasFreeWidth, newWork, rowCount, rowBytes, origin, shardCount);
+    }
+}
