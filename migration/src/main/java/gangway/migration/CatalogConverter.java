@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogHistory;
 import gangway.control.catalog.ChangeQueue;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.RewriteMarks;
@@ -50,7 +51,8 @@ final class CatalogConverter {
                 released.liveWorkers(),
                 new ChangeQueue(released.version(), Set.of()),
                 ViewIndex.EMPTY.addViews(views.values()),
-                StorageUsage.fromTables(tables.values()));
+                StorageUsage.fromTables(tables.values()),
+                CatalogHistory.EMPTY);
     }
 
     private static Table convertTable(gangway.migration.v2.catalog.Table released, PlacementConverter placement) {

@@ -16,13 +16,15 @@ final class Deletions {
 
     private final SegmentFile file;
     private final boolean isEmpty;
+    private final boolean hasTimes;
     private volatile SoftReference<RowIdSet> cachedIds;
 
     /** Scans of one version thereby get the same object, and a new segment costs one union. */
     private volatile SoftReference<Union> latestUnion = NO_UNION;
 
     /** {@code ids} are those in the footer of {@code file}. */
-    Deletions(SegmentFile file, RowIdSet ids) {
+    Deletions(SegmentFile file, RowIdSet ids, boolean hasTimes) {
+        this.hasTimes = hasTimes;
         this.file = file;
         isEmpty = ids.isEmpty();
         cachedIds = isEmpty ? NO_IDS : new SoftReference<>(ids);
@@ -59,7 +61,16 @@ final class Deletions {
         return union.allIds();
     }
 
-    private RowIdSet loadIds() {
+    /** Returns whether the deletions come from several commits, whose timestamps {@link #loadTimes} has. */
+    boolean hasTimes() {
+        return hasTimes;
+    }
+
+    DeletionTimes loadTimes() {
+        return SegmentFooter.readFrom(file).deletionTimes();
+    }
+
+    RowIdSet loadIds() {
         RowIdSet ids = cachedIds.get();
         if (ids == null) {
             ids = RowIdSet.fromBitmaps(SegmentFooter.readFrom(file).deletionsByWriteId());

@@ -6,7 +6,12 @@ import java.util.List;
 
 /** An open segment. Thread-safe. */
 record OpenSegment(
-        SegmentFile file, List<RowGroup> rowGroups, ChunkDirectory directory, Deletions deletions, RowLocator locator)
+        SegmentFile file,
+        List<RowGroup> rowGroups,
+        ChunkDirectory directory,
+        Deletions deletions,
+        RowLocator locator,
+        PastDeletions pastDeletions)
         implements AutoCloseable {
 
     /** Takes ownership of {@code file}. */
@@ -33,12 +38,17 @@ record OpenSegment(
                     textCheck));
             firstRowIndex += entry.rowCount();
         }
+        RowLocator locator = new RowLocator(file.getId().writeId(), rowGroups);
         return new OpenSegment(
                 file,
                 rowGroups,
                 directory,
-                new Deletions(file, RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
-                new RowLocator(file.getId().writeId(), rowGroups));
+                new Deletions(
+                        file,
+                        RowIdSet.fromBitmaps(footer.deletionsByWriteId()),
+                        footer.deletionTimes().getByteCount() > 0),
+                locator,
+                new PastDeletions(new RowLocator(locator)));
     }
 
     @Override

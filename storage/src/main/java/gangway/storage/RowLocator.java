@@ -40,6 +40,13 @@ final class RowLocator {
         storesIds = !rowGroups.isEmpty() && rowGroups.getFirst().hasChunk(StoredColumn.WRITE_ID.columnId());
     }
 
+    /** Creates a locator for the same segment, with a latest result of its own. */
+    RowLocator(RowLocator other) {
+        writeId = other.writeId;
+        rowGroups = other.rowGroups;
+        storesIds = other.storesIds;
+    }
+
     /** Returns the indexes in the segment of the rows with {@code ids}, or null if there are none. */
     @Nullable
     RoaringBitmap findPositions(RowIdSet ids) {

@@ -33,6 +33,7 @@ public final class SegmentEncoder {
     private final List<SegmentFooter.RowGroupEntry> rowGroups = new ArrayList<>();
     private final Map<Long, RoaringBitmap> deletionsByWriteId = new TreeMap<>();
     private final List<ChunkBuffer> buffers = new ArrayList<>();
+    private DeletionTimes deletionTimes = DeletionTimes.EMPTY;
     private int bufferedRowCount;
     private long rowCount;
     private long deletionBytes;
@@ -91,9 +92,14 @@ public final class SegmentEncoder {
         return isFirstDeletion;
     }
 
+    /** Stores the times of all of this segment's deletions, which otherwise have the time of its commit. */
+    public void setDeletionTimes(DeletionTimes times) {
+        deletionTimes = times;
+    }
+
     /** Returns about the memory that the deletions need until the segment ends. */
     public long getDeletionBytes() {
-        return deletionBytes;
+        return deletionBytes + deletionTimes.getByteCount();
     }
 
     /** Returns the deleted rows of a finished segment. */
@@ -134,7 +140,8 @@ public final class SegmentEncoder {
             writeRowGroup();
         }
         buffers.clear();
-        new SegmentFooter(SegmentFooter.FORMAT_VERSION, id, rowGroups, deletionsByWriteId).writeTo(writer);
+        new SegmentFooter(SegmentFooter.FORMAT_VERSION, id, rowGroups, deletionsByWriteId, deletionTimes)
+                .writeTo(writer);
         writer.flush();
         return writer.getByteCount();
     }

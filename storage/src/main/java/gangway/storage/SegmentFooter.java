@@ -14,17 +14,22 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <pre>
  * file     = (block* chunk)* footer trailer
- * footer   = tableId:i64 shard:i32 writeId:i64 count:i32 rowGroup* count:i32 deletion*
+ * footer   = tableId:i64 shard:i32 writeId:i64 count:i32 rowGroup* count:i32 deletion* byteCount:i32 deletionTimes
  * rowGroup = rowCount:i32 count:i32 (columnId:i32 chunk:extent)*
  * deletion = writeId:i64 rowIndexes:roaringBitmap
  * trailer  = footer:extent formatVersion:i32 "GWSG"
  * </pre>
  *
  * @param deletionsByWriteId the rows of earlier segments of the shard that this write deletes
+ * @param deletionTimes empty unless a compaction wrote the segment; since format 3
  */
 record SegmentFooter(
-        int formatVersion, SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId) {
-    static final int FORMAT_VERSION = 2;
+        int formatVersion,
+        SegmentId id,
+        List<RowGroupEntry> rowGroups,
+        Map<Long, RoaringBitmap> deletionsByWriteId,
+        DeletionTimes deletionTimes) {
+    static final int FORMAT_VERSION = 3;
 
     private static final int MAGIC = 0x47575347;
     private static final int TRAILER_BYTES = Extent.ENCODED_BYTES + 2 * Integer.BYTES;
@@ -81,7 +86,12 @@ record SegmentFooter(
             deletions.put(input.readLong(), rowIndexes);
             rowIndexes.deserialize(input);
         }
-        return new SegmentFooter(formatVersion, id, rowGroups, deletions);
+        return new SegmentFooter(
+                formatVersion,
+                id,
+                rowGroups,
+                deletions,
+                formatVersion < 3 ? DeletionTimes.EMPTY : DeletionTimes.readFrom(input));
     }
 
     private void writeFields(DataOutput output) throws IOException {
@@ -103,5 +113,6 @@ record SegmentFooter(
             deletion.getValue().runOptimize();
             deletion.getValue().serialize(output);
         }
+        deletionTimes.writeTo(output);
     }
 }

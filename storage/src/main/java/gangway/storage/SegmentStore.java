@@ -4,7 +4,6 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import gangway.columnar.DiskFiles;
-import gangway.columnar.RowIdSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -123,17 +123,27 @@ public final class SegmentStore implements AutoCloseable {
      */
     public TableScan openScan(
             long tableId, List<ShardVersion> shards, List<StoredColumn> columns, List<ColumnFilter> filters) {
+        return openScan(tableId, shards, columns, filters, new RowVisibility.Live());
+    }
+
+    /** Starts a scan of the rows with {@code visibility}. */
+    public TableScan openScan(
+            long tableId,
+            List<ShardVersion> shards,
+            List<StoredColumn> columns,
+            List<ColumnFilter> filters,
+            RowVisibility visibility) {
         List<List<OpenSegment>> segmentsByShard = new ArrayList<>();
         for (ShardVersion version : shards) {
             segmentsByShard.add(openSegments(tableId, version.shard(), version.writeIds()));
         }
-        return new TableScan(segmentsByShard, columns, filters);
+        return new TableScan(segmentsByShard, columns, filters, visibility);
     }
 
     /** Starts a scan of the rows that are live in {@code shards}, and that the writes at the same index of {@code laterWriteIds} delete. */
     public TableScan openScanOfDeletedRows(
             long tableId, List<ShardVersion> shards, List<long[]> laterWriteIds, List<StoredColumn> columns) {
-        TableScan scan = new TableScan(List.of(), columns, List.of());
+        TableScan scan = new TableScan(List.of(), columns, List.of(), new RowVisibility.Live());
         for (int index = 0; index < shards.size(); index++) {
             ShardVersion version = shards.get(index);
             scan.addDeletedRows(
@@ -143,9 +153,9 @@ public final class SegmentStore implements AutoCloseable {
         return scan;
     }
 
-    /** Returns the deletions that a compaction of {@code inputs} must keep, because their rows are in other segments. */
-    public RowIdSet findExternalDeletions(long tableId, ShardVersion inputs) {
-        return Deletions.collectExternalIds(openSegments(tableId, inputs.shard(), inputs.writeIds()));
+    /** {@code getCommitTime} gives the timestamp of each write of {@code inputs}. */
+    public CompactionInputs openCompactionInputs(long tableId, ShardVersion inputs, LongUnaryOperator getCommitTime) {
+        return new CompactionInputs(openSegments(tableId, inputs.shard(), inputs.writeIds()), getCommitTime);
     }
 
     /** Returns whether the segment has rows that were written without the column {@code columnId}. */

@@ -22,6 +22,12 @@ public record StoredColumn(
     /** The index of the row in the segment that holds it. It cannot be filtered. */
     public static final StoredColumn FILE_POSITION = new StoredColumn(-9, DataType.BIGINT);
 
+    /** The timestamp of the commit that added the row. Compaction stores it. */
+    public static final StoredColumn INSERTION_TIME = new StoredColumn(-4, DataType.BIGINT, 0L);
+
+    /** The timestamp of the commit that deleted the row. Only history segments store it. */
+    public static final StoredColumn DELETION_TIME = new StoredColumn(-5, DataType.BIGINT, Long.MAX_VALUE);
+
     public StoredColumn(int columnId, DataType type) {
         this(columnId, type, null);
     }

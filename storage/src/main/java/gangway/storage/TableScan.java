@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -54,10 +55,15 @@ public final class TableScan {
     private int sortColumnId;
     private boolean isReversed;
 
-    TableScan(List<List<OpenSegment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
+    TableScan(
+            List<List<OpenSegment>> segmentsByShard,
+            List<StoredColumn> columns,
+            List<ColumnFilter> filters,
+            RowVisibility visibility) {
         this.columns = columns;
-        this.filters = List.copyOf(Lists.transform(filters, PreparedFilter::prepare));
-        segmentsByShard.forEach(this::addShard);
+        this.filters =
+                List.copyOf(Lists.transform(HiddenRows.addTimeFilters(visibility, filters), PreparedFilter::prepare));
+        segmentsByShard.forEach(segments -> addShard(segments, visibility));
     }
 
     /** Returns a cursor for one thread. */
@@ -137,11 +143,11 @@ public final class TableScan {
         rounds.add(rowGroups);
     }
 
-    private void addShard(List<OpenSegment> segments) {
-        RowIdSet deletedIds = Deletions.collectIds(segments);
+    private void addShard(List<OpenSegment> segments, RowVisibility visibility) {
+        Function<OpenSegment, @Nullable RoaringBitmap> hiddenRows = HiddenRows.locateRows(visibility, segments);
         int rowGroupIndex = 0;
         for (OpenSegment segment : segments) {
-            RoaringBitmap deletedRows = segment.locator().findPositions(deletedIds);
+            RoaringBitmap deletedRows = hiddenRows.apply(segment);
             for (RowGroup rowGroup : segment.rowGroups()) {
                 if (rowGroupIndex == rounds.size()) {
                     rounds.add(new ArrayDeque<>());

@@ -457,7 +457,7 @@ class SegmentStoreTest {
         try (PendingSegment copy = store.createSegment(id)) {
             copy.appendBytes(bytes);
             assertThatThrownBy(copy::commit)
-                    .hasMessageEndingWith("its format version is 99, but this release reads versions 1 to 2");
+                    .hasMessageEndingWith("its format version is 99, but this release reads versions 1 to 3");
         }
         assertThat(scanRows(List.of(KEY), List.of(), 1)).containsExactly(List.of(1L));
     }

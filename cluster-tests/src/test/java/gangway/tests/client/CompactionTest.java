@@ -70,7 +70,9 @@ class CompactionTest extends ClientTestBase {
 
         client.execute("ALTER TEAM gangway_rewrite RESUME");
 
-        client.waitForRows("SELECT state FROM gangway.tickets WHERE team = 'gangway_rewrite'", "succeeded");
+        // The second ticket writes the deleted rows to the table's history.
+        client.waitForRows(
+                "SELECT state FROM gangway.tickets WHERE team = 'gangway_rewrite'", "succeeded", "succeeded");
         client.assertRows("SELECT count(*), min(id) FROM history", "999960|31");
     }
 

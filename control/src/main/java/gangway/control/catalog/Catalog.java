@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -41,7 +42,8 @@ public record Catalog(
         int[] liveWorkers,
         ChangeQueue tableChanges,
         ViewIndex viewIndex,
-        StorageUsage usage)
+        StorageUsage usage,
+        CatalogHistory history)
         implements RelationResolver, DataLayout {
 
     /** The catalog of a new cluster: only the schema {@code public}, which anyone may use but only its owner change. */
@@ -63,7 +65,8 @@ public record Catalog(
             new int[0],
             ChangeQueue.EMPTY,
             ViewIndex.EMPTY,
-            StorageUsage.EMPTY);
+            StorageUsage.EMPTY,
+            CatalogHistory.EMPTY);
 
     public Catalog {
         schemas = PersistentMaps.toOrderedMap(schemas);
@@ -73,8 +76,9 @@ public record Catalog(
         views = PersistentMaps.toOrderedMap(views);
         teams = PersistentMaps.toOrderedMap(teams);
         users = PersistentMaps.toOrderedMap(users);
-        // A snapshot that was stored without this component decodes it as null.
+        // A snapshot that was stored without these components decodes them as null.
         usage = usage == null ? StorageUsage.fromTables(tables.values()) : usage;
+        history = history == null ? CatalogHistory.EMPTY : history;
     }
 
     /**
@@ -93,6 +97,7 @@ public record Catalog(
             switch (change) {
                 case CatalogChange.DefinitionChange definition -> new DefinitionEditor(draft).applyChange(definition);
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
+                case CatalogChange.HistoryChange edit -> new HistoryEditor(draft).applyChange(edit);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
                 case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
                 case CatalogChange.Precondition precondition ->
@@ -135,7 +140,27 @@ public record Catalog(
                 current.liveWorkers,
                 tableChanges,
                 viewIndex,
-                usage);
+                usage,
+                history);
+    }
+
+    /** Returns this version with other tables and groups, for one statement. */
+    Catalog withStorage(Map<Long, Table> newTables, Map<Long, PlacementGroup> newGroups) {
+        return new Catalog(
+                version,
+                schemas,
+                relationIds,
+                newTables,
+                newGroups,
+                views,
+                teams,
+                users,
+                workers,
+                liveWorkers,
+                tableChanges,
+                viewIndex,
+                usage,
+                history);
     }
 
     public Worker getWorker(int workerIndex) {
@@ -304,7 +329,10 @@ public record Catalog(
     @Override
     public @Nullable TableDefinition findTable(long tableId) {
         Table table = tables.get(tableId);
-        return table == null ? null : table.definition();
+        if (table == null) {
+            return null;
+        }
+        return table.getId() == tableId ? table.definition() : PastTable.copyDefinition(table.definition(), tableId);
     }
 
     @Override

@@ -25,6 +25,9 @@ public sealed interface CatalogChange {
         long tableId();
     }
 
+    /** A change of the commit clock, the history of tables or snapshots. */
+    sealed interface HistoryChange extends CatalogChange {}
+
     /** A change of teams, users or workers. */
     sealed interface MembershipChange extends CatalogChange {}
 
@@ -228,6 +231,50 @@ public sealed interface CatalogChange {
             boolean yieldsToWrites,
             long timeMillis)
             implements LayoutStep {}
+
+    /** A coordinator's clock when it sends a commit, and for how long it has been running. The managers replace this change. */
+    record ProposeCommitTime(long timeMicros, long uptimeMicros) implements HistoryChange {}
+
+    /** Gives the rest of its commit the time of {@code clock}. The managers add it. */
+    record SetCommitTime(CommitClock clock) implements HistoryChange {}
+
+    /**
+     * Follows a compaction, and keeps the deleted rows that it has removed.
+     *
+     * @param horizonMicros the job has kept nothing for earlier times, except for those of snapshots
+     * @param compactionWriteId the compaction; 0 if {@code write} merges history segments instead
+     * @param write the history segments, or null if no removed row is needed
+     * @param minInsertionMicros no row of {@code write} was inserted earlier
+     */
+    record AppendHistory(
+            long tableId,
+            long horizonMicros,
+            long compactionWriteId,
+            @Nullable AppendWrite write,
+            long minInsertionMicros,
+            DeletedRows.Bound bound)
+            implements HistoryChange {}
+
+    record SetHistoryRetention(long tableId, long retentionMillis) implements HistoryChange {}
+
+    /** Raises {@link TableHistory#horizonMicros}. The leader issues it. */
+    record ExpireHistory(Map<Long, Long> horizonsByTableId) implements HistoryChange {}
+
+    /** Gives up the history of a table, which may have been dropped. It fails if a snapshot holds rows that the table has lost. */
+    record EraseHistory(long tableId) implements HistoryChange {}
+
+    /** Makes past reads of the column {@code columnId} return the values of {@code earlierColumnId} at times that had that one. */
+    record LinkColumn(long tableId, int columnId, int earlierColumnId) implements HistoryChange {}
+
+    /** Brings back a dropped table with the definition of {@code creation}, whose placement counts only if the table is empty. */
+    record UndropTable(CreateTable creation) implements HistoryChange {}
+
+    /** Creates a snapshot of {@code tableIds} and the tables of {@code schemas} or, if both are empty, of all tables. */
+    record CreateSnapshot(String name, String owner, boolean isAdministrator, List<String> schemas, List<Long> tableIds)
+            implements HistoryChange {}
+
+    /** It fails with SQLSTATE 40001 unless the snapshot exists and has {@code owner}. */
+    record DropSnapshot(String name, String owner) implements HistoryChange {}
 
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
     record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}

@@ -23,12 +23,16 @@ public record CatalogChunk(
         Map<Long, Table> tables,
         Map<Long, PlacementGroup> groups,
         Map<Long, View> views,
-        Map<String, User> users) {
+        Map<String, User> users,
+        Map<Long, TableHistory> histories,
+        Map<String, NamedSnapshot> snapshots) {
     private static final long TARGET_BYTES = 1 << 20;
 
     private CatalogChunk(@Nullable Catalog base) {
         this(
                 base,
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
                 new LinkedHashMap<>(),
                 new LinkedHashMap<>(),
                 new LinkedHashMap<>(),
@@ -51,7 +55,8 @@ public record CatalogChunk(
                 catalog.liveWorkers(),
                 catalog.tableChanges(),
                 ViewIndex.EMPTY,
-                catalog.usage());
+                catalog.usage(),
+                catalog.history().withEntries(Map.of(), Map.of()));
         ChunkList list = new ChunkList(base);
         list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
         list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
@@ -59,6 +64,11 @@ public record CatalogChunk(
         list.addEntries(catalog.groups(), CatalogChunk::groups, EncodedSizes::estimateGroup);
         list.addEntries(catalog.views(), CatalogChunk::views, view -> EncodedSizes.estimateView(view.definition()));
         list.addEntries(catalog.users(), CatalogChunk::users, _ -> 2 * EncodedSizes.RECORD_BYTES);
+        list.addEntries(catalog.history().tables(), CatalogChunk::histories, EncodedSizes::estimateHistory);
+        list.addEntries(
+                catalog.history().snapshots(),
+                CatalogChunk::snapshots,
+                snapshot -> EncodedSizes.RECORD_BYTES * snapshot.tableIds().length);
         return list.chunks;
     }
 
@@ -78,7 +88,13 @@ public record CatalogChunk(
                 catalog.liveWorkers(),
                 catalog.tableChanges(),
                 catalog.viewIndex().addViews(views.values()),
-                catalog.usage());
+                catalog.usage(),
+                catalog.history()
+                        .withEntries(
+                                PersistentMaps.toSortedMap(catalog.history().tables())
+                                        .plusAll(histories),
+                                PersistentMaps.toSortedMap(catalog.history().snapshots())
+                                        .plusAll(snapshots)));
     }
 
     private static final class ChunkList {

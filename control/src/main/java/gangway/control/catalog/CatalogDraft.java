@@ -17,6 +17,7 @@ final class CatalogDraft {
     final MapDraft<Long, View> views;
     final MapDraft<String, Team> teams;
     final MapDraft<String, User> users;
+    final HistoryDraft history;
     CatalogChange.RetainFiles retention = CatalogChange.RetainFiles.NONE;
 
     private final Catalog base;
@@ -38,6 +39,7 @@ final class CatalogDraft {
         views = new MapDraft<>(base.views());
         teams = new MapDraft<>(base.teams());
         users = new MapDraft<>(base.users());
+        history = new HistoryDraft(this, base);
     }
 
     List<Worker> getWorkers() {
@@ -72,6 +74,7 @@ final class CatalogDraft {
         Table old = tables.get(table.getId());
         usage = (old == null ? usage : usage.removeTable(old)).addTable(table);
         tables.put(table.getId(), table);
+        history.recordChange(old, table);
     }
 
     void putView(View view) {
@@ -96,6 +99,7 @@ final class CatalogDraft {
     void removeTable(long tableId) {
         Table table = requireTable(tableId);
         tables.remove(tableId);
+        history.recordDrop(table);
         usage = usage.removeTable(table);
         new RetentionEditor(this).removeAllFiles(table);
         groups.removeTable(table);
@@ -113,6 +117,7 @@ final class CatalogDraft {
     }
 
     Catalog build() {
+        CatalogHistory newHistory = history.build();
         int[] liveWorkers = changedWorkers == null
                 ? base.liveWorkers()
                 : changedWorkers.stream()
@@ -132,7 +137,8 @@ final class CatalogDraft {
                 liveWorkers,
                 tableChanges,
                 viewIndex,
-                usage);
+                usage,
+                newHistory);
     }
 
     static SqlException createConcurrentDropError(long relationId) {

@@ -57,7 +57,7 @@ final class DefinitionEditor {
         }
     }
 
-    private ObjectAttributes requireSchema(String name) {
+    ObjectAttributes requireSchema(String name) {
         ObjectAttributes schema = draft.schemas.get(name);
         if (schema == null) {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
@@ -156,7 +156,7 @@ final class DefinitionEditor {
         }
     }
 
-    private void addName(QualifiedName name, long relationId) {
+    void addName(QualifiedName name, long relationId) {
         requireSchema(name.schema());
         if (draft.relationIds.get(name) != null) {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name.name()));

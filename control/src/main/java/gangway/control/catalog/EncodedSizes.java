@@ -33,6 +33,17 @@ public final class EncodedSizes {
         return byteCount;
     }
 
+    static long estimateHistory(TableHistory history) {
+        long byteCount = 0;
+        for (Epoch epoch : history.epochs()) {
+            byteCount += epoch.table() == null ? RECORD_BYTES : estimateTable(epoch.table());
+            for (Write write : epoch.deletedRows().listWrites()) {
+                byteCount += RECORD_BYTES + write.counts().length;
+            }
+        }
+        return byteCount;
+    }
+
     static long estimateGroup(PlacementGroup group) {
         long missingFileCount = group.shards().stream()
                 .flatMap(shard -> shard.assignments().stream())
@@ -58,6 +69,13 @@ public final class EncodedSizes {
                         + SHARD_BYTES / 2 * create.workersByShard().size();
             case CatalogChange.SwapLayout swap ->
                 estimateChange(swap.placement()) + estimateChanges(List.copyOf(swap.writes()));
+
+            case CatalogChange.AppendHistory append -> append.write() == null ? 0 : estimateWrite(append.write());
+            case CatalogChange.ExpireHistory expiry ->
+                2L * Long.BYTES * expiry.horizonsByTableId().size();
+            case CatalogChange.UndropTable undrop -> estimateChange(undrop.creation());
+            case CatalogChange.CreateSnapshot create ->
+                (long) Long.BYTES * create.tableIds().size();
             case CatalogChange.AlterTable alter -> estimateColumns(alter.definition());
             case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) ->
                 Values.estimateVariableBytes(comment.text());

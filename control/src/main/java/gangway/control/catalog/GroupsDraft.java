@@ -62,6 +62,11 @@ final class GroupsDraft {
         groups.put(group.id(), group.withTableCount(group.tableCount() + 1));
     }
 
+    /** Counts a table whose files the group already has. */
+    void countTable(long groupId) {
+        groups.put(groupId, getGroup(groupId).withTableCount(getGroup(groupId).tableCount() + 1));
+    }
+
     void removeTable(Table table) {
         PlacementGroup group = getGroup(table.groupId());
         putOrRemoveGroup(group.withTableCount(group.tableCount() - 1));

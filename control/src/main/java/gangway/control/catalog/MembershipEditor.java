@@ -184,6 +184,7 @@ final class MembershipEditor {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop team \"%s\" because it owns objects or has privileges".formatted(name));
         }
+        new HistoryEditor(draft).detachTeam(name);
         draft.teams.remove(name);
     }
 

@@ -7,6 +7,7 @@ public enum Privilege {
     UPDATE,
     DELETE,
     TRUNCATE,
+    HISTORY,
     USAGE,
     CREATE
 }

@@ -19,6 +19,7 @@ record ReplicaRemoval(CatalogDraft draft, Worker worker, CatalogChange.DropWorke
             for (int shard = 0; shard < group.shards().size(); shard++) {
                 Assignment removed = group.shards().get(shard).findAssignment(worker.index());
                 if (removed != null) {
+                    new HeldFiles(draft).checkRemoval(group, shard, removed);
                     removeReplica(group, shard, removed);
                 }
             }
@@ -35,6 +36,7 @@ record ReplicaRemoval(CatalogDraft draft, Worker worker, CatalogChange.DropWorke
         if (replacements.isEmpty()) {
             if (group.tableCount() == 0) {
                 // Retained files alone never prevent the removal of a worker.
+                new HeldFiles(draft).forgetGroup(group);
                 draft.groups.removeGroup(group.id());
                 return;
             }

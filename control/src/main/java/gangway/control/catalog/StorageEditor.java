@@ -56,6 +56,7 @@ final class StorageEditor {
             }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);
+                draft.history.recordTruncation(table);
                 new RetentionEditor(draft).removeAllFiles(table);
                 draft.putTable(table.withData(
                                 WriteSet.createEmpty(table.definition().getShardCount()), Map.of(), draft.version)
@@ -87,11 +88,18 @@ final class StorageEditor {
                     .removeFiles(table, input -> shardsByWriteId.getOrDefault(input.writeId(), new BitSet()));
         }
         Map<Integer, ColumnStatistics> statistics = TableStatistics.applyWrite(table, write);
+        long timeMicros = draft.history.recordWrite(table, files, write.isCompaction());
         WriteFootprint footprint = write.footprint();
         long selectionAge = footprint.inheritsRewriteMarks() ? draft.version - footprint.readVersion() - 1 : 0;
         draft.putTable(table.withData(
                         table.writes()
-                                .addWrite(write.writeId(), draft.version, files, write.isCompaction(), selectionAge),
+                                .addWrite(
+                                        write.writeId(),
+                                        draft.version,
+                                        files,
+                                        write.isCompaction(),
+                                        selectionAge,
+                                        timeMicros),
                         statistics,
                         write.isCompaction() ? table.dataVersion() : draft.version)
                 .withHistory(table.history().addWrite(write, draft.version)));
@@ -122,7 +130,7 @@ final class StorageEditor {
         return files;
     }
 
-    private void addMissingFile(Table table, int shard, long writeId, Set<Integer> missingWorkers) {
+    void addMissingFile(Table table, int shard, long writeId, Set<Integer> missingWorkers) {
         if (!missingWorkers.isEmpty()) {
             draft.groups.mapAssignments(
                     table.groupId(),

@@ -36,6 +36,7 @@ public final class StorageLimits {
         return switch (change) {
             case CatalogChange.CreateTable create ->
                 catalog.tables().get(create.definition().id());
+            case CatalogChange.UndropTable undrop -> findGrowingTable(undrop.creation(), catalog);
             case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange.SetOwner _) ->
                 catalog.tables().get(relationId);
             case CatalogChange.SwapLayout swap -> catalog.tables().get(swap.tableId());
@@ -54,14 +55,14 @@ public final class StorageLimits {
         }
         checkCanOwnTables(base, team);
 
-        long storedBytes = result.usage().getByteCount(team) + pendingBytes;
-        if (storedBytes > limitBytes && storedBytes > base.usage().getByteCount(team)) {
+        long storedBytes = countChargedBytes(result, team) + pendingBytes;
+        if (storedBytes > limitBytes && storedBytes > countChargedBytes(base, team)) {
 
             throw new SqlException(
                     SqlState.DISK_FULL,
                     "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes"
                             .formatted(team, storedBytes, limitBytes),
-                    "Drop or truncate tables, or ask an administrator to raise storage_limit.");
+                    "Drop or truncate tables, drop snapshots, or ask an administrator to raise storage_limit.");
         }
     }
 
@@ -72,5 +73,11 @@ public final class StorageLimits {
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "team \"%s\" may not create or fill tables, because its storage_limit is 0".formatted(team));
         }
+    }
+
+    /** History counts only while a snapshot holds it. The leader removes the rest when a team reaches its limit. */
+    private static long countChargedBytes(Catalog catalog, String team) {
+        return catalog.usage().getByteCount(team)
+                + catalog.history().heldUsage().getByteCount(team);
     }
 }

@@ -28,7 +28,7 @@ public record StorageUsage(Map<String, Long> bytesByOwner) {
         return addBytes(table.attributes().owner(), -table.writes().getByteCount());
     }
 
-    private StorageUsage addBytes(String owner, long byteCount) {
+    StorageUsage addBytes(String owner, long byteCount) {
         long total = getByteCount(owner) + byteCount;
         PMap<String, Long> totals = PersistentMaps.toSortedMap(bytesByOwner);
         return new StorageUsage(total == 0 ? totals.minus(owner) : totals.plus(owner, total));

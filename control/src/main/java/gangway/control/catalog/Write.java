@@ -19,9 +19,16 @@ import java.util.List;
  * @param sequence increases with each write to the table
  * @param shardBitmap has a bit for each shard in which the write has a segment
  * @param selectionAge for a compaction, the number of catalog versions between the selection of its inputs and its commit
+ * @param timeMicros the commit's timestamp or, for a compaction, the earliest of its inputs; 0 if it precedes all history
  */
 public record Write(
-        long writeId, long commitVersion, long sequence, long[] shardBitmap, byte[] counts, long selectionAge)
+        long writeId,
+        long commitVersion,
+        long sequence,
+        long[] shardBitmap,
+        byte[] counts,
+        long selectionAge,
+        long timeMicros)
         implements StoredWrite {
     private enum Field {
         ROW_COUNT,
@@ -41,7 +48,8 @@ public record Write(
      */
     record Part(int shard, long position, Segment segment) {}
 
-    static Write packParts(long writeId, long commitVersion, long sequence, List<Part> parts, long selectionAge) {
+    static Write packParts(
+            long writeId, long commitVersion, long sequence, List<Part> parts, long selectionAge, long timeMicros) {
         BitSet shards = new BitSet();
         long[] values = new long[parts.size() * FIELD_COUNT];
         int valueCount = 0;
@@ -53,7 +61,19 @@ public record Write(
             values[valueCount++] = sequence - part.position();
         }
         checkArgument(shards.cardinality() == parts.size(), "write %s has two segments in one shard", writeId);
-        return new Write(writeId, commitVersion, sequence, shards.toLongArray(), packValues(values), selectionAge);
+        return new Write(
+                writeId, commitVersion, sequence, shards.toLongArray(), packValues(values), selectionAge, timeMicros);
+    }
+
+    Write withParts(List<Part> parts) {
+        return packParts(writeId, commitVersion, sequence, parts, selectionAge, timeMicros);
+    }
+
+    /** Returns the size of one replica of each segment. */
+    long countBytes() {
+        return listParts().stream()
+                .mapToLong(part -> part.segment().byteCount())
+                .sum();
     }
 
     /** Returns the version of the earliest rewrite mark that applies to this write. A compaction has satisfied all before it. */

@@ -55,7 +55,17 @@ public final class WriteSet {
         }
         Builder builder = createEmpty(segmentsByShard.size()).new Builder();
         partsByWriteId.forEach((writeId, parts) ->
-                builder.addWrite(writeId, 0, (long) partsByWriteId.size() + builder.writes.size(), parts, 0));
+                builder.addWrite(writeId, 0, (long) partsByWriteId.size() + builder.writes.size(), parts, 0, 0));
+        return builder.build();
+    }
+
+    /** Returns the set of {@code writes}, which are in commit order. */
+    static WriteSet fromWrites(int shardCount, List<Write> writes) {
+        Builder builder = createEmpty(shardCount).new Builder();
+        for (Write write : writes) {
+            write.listParts().forEach(part -> builder.addToTotals(part.segment(), 1));
+            builder.writes.add(write);
+        }
         return builder.build();
     }
 
@@ -116,6 +126,17 @@ public final class WriteSet {
     /** Returns this set with one more write. Each file of a compaction replaces its {@code replacedWriteIds}. */
     WriteSet addWrite(
             long writeId, long commitVersion, List<ShardWrite> files, boolean isCompaction, long selectionAge) {
+        return addWrite(writeId, commitVersion, files, isCompaction, selectionAge, 0);
+    }
+
+    /** Adds a write with {@link Write#timeMicros}. */
+    WriteSet addWrite(
+            long writeId,
+            long commitVersion,
+            List<ShardWrite> files,
+            boolean isCompaction,
+            long selectionAge,
+            long timeMicros) {
         if (files.isEmpty()) {
             return this;
         }
@@ -134,7 +155,7 @@ public final class WriteSet {
                     isCompaction ? positionsByShard.getOrDefault(file.shard(), sequence) : sequence,
                     new Segment(writeId, file.rowCount(), file.deletedRowCount(), file.byteCount())));
         }
-        builder.addWrite(writeId, commitVersion, sequence, parts, selectionAge);
+        builder.addWrite(writeId, commitVersion, sequence, parts, selectionAge, timeMicros);
         WriteSet result = builder.build();
         @Nullable ShardSummary[] known = summaries;
         if (known != null) {
@@ -152,7 +173,13 @@ public final class WriteSet {
             List<Write.Part> parts = write.listParts();
             parts.removeIf(part -> shards.get(part.shard()));
             if (!parts.isEmpty()) {
-                builder.addWrite(write.writeId(), write.commitVersion(), write.sequence(), parts, write.selectionAge());
+                builder.addWrite(
+                        write.writeId(),
+                        write.commitVersion(),
+                        write.sequence(),
+                        parts,
+                        write.selectionAge(),
+                        write.timeMicros());
             }
         }
         return builder.build();
@@ -214,9 +241,15 @@ public final class WriteSet {
         private long rowCount = contents.rowCount();
         private long byteCount = contents.byteCount();
 
-        void addWrite(long writeId, long commitVersion, long sequence, List<Write.Part> parts, long selectionAge) {
+        void addWrite(
+                long writeId,
+                long commitVersion,
+                long sequence,
+                List<Write.Part> parts,
+                long selectionAge,
+                long timeMicros) {
             parts.forEach(part -> addToTotals(part.segment(), 1));
-            writes.add(Write.packParts(writeId, commitVersion, sequence, parts, selectionAge));
+            writes.add(Write.packParts(writeId, commitVersion, sequence, parts, selectionAge, timeMicros));
         }
 
         /** Returns the position of the first segment that {@code files} replace in each shard. */
@@ -239,12 +272,7 @@ public final class WriteSet {
                     }
                 }
                 if (!remainingParts.isEmpty()) {
-                    writes.add(Write.packParts(
-                            write.writeId(),
-                            write.commitVersion(),
-                            write.sequence(),
-                            remainingParts,
-                            write.selectionAge()));
+                    writes.add(write.withParts(remainingParts));
                 }
             }
             return positionsByShard;

@@ -131,7 +131,7 @@ final class ManifestBuilder {
             List<StoredWrite> shardWrites = table.listWrites(replica.shard());
             for (StoredWrite write : shardWrites) {
                 (replica.assignment().hasFile(table.id(), write) ? stored : missing).add(write.writeId());
-                if (write instanceof RetainedWrite) {
+                if (write instanceof RetainedWrite removed && !removed.isHeld()) {
                     retained.add(write.writeId());
                 }
             }

@@ -2,10 +2,13 @@ package gangway.control.manager;
 
 import com.google.common.collect.Iterables;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CommitClock;
+import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.VersionPins;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the retained files and write histories whose pins have ended. */
 final class RetentionMonitor {
@@ -15,6 +18,11 @@ final class RetentionMonitor {
     private final ManagerContext context;
     private final LogEndTracker logEnds;
     private long nextCheckAtMillis = Long.MIN_VALUE;
+
+    /** The latest clock of the catalog, and a local time that is not before its commit. */
+    private @Nullable CommitClock observedClock;
+
+    private long observedAtMillis;
 
     RetentionMonitor(ManagerContext context) {
         this.context = context;
@@ -39,6 +47,19 @@ final class RetentionMonitor {
         if (!tableIds.isEmpty()) {
             changes.add(new CatalogChange.ReleaseFiles(tableIds, pins));
         }
+        changes.addAll(new HistoryExpiry(context.state.getCatalog(), context.warnings)
+                .planExpiry(estimateNowMicros(timeMillis), /* isShortOfSpace= */ false));
         return changes;
+    }
+
+    /** Uses only monotonic clocks, so that a step of the leader's wall clock removes no history. */
+    private long estimateNowMicros(long timeMillis) {
+        CommitClock clock = context.state.getCatalog().history().clock();
+        if (!clock.equals(observedClock)) {
+            observedClock = clock;
+            observedAtMillis = timeMillis;
+        }
+        return clock.extrapolateMicros(Math.max(
+                context.state.getClusterTimeMillis(), clock.clusterTimeMillis() + timeMillis - observedAtMillis));
     }
 }

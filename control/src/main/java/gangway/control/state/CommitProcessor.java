@@ -8,6 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.LayoutRules;
 import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Table;
@@ -50,6 +51,7 @@ final class CommitProcessor {
         tickets.requests.expireCommits();
         List<CatalogChange> changes = appendHistoryTrims(commit);
         prependRetention(changes);
+        prependCommitTime(changes);
         Catalog newCatalog;
         try {
             validateTransaction(commit);
@@ -129,6 +131,18 @@ final class CommitProcessor {
         }
     }
 
+    /** The commits of release 0.5.0 and earlier propose no time, so their replay leaves the clock stopped. */
+    private void prependCommitTime(List<CatalogChange> changes) {
+        CommitClock clock = catalogs.getCatalog().history().clock();
+        CatalogChange.ProposeCommitTime proposal =
+                Iterables.getFirst(Iterables.filter(changes, CatalogChange.ProposeCommitTime.class), null);
+        if (proposal != null || (clock.isRunning() && !changes.isEmpty())) {
+            changes.removeIf(CatalogChange.ProposeCommitTime.class::isInstance);
+            changes.addFirst(new CatalogChange.SetCommitTime(
+                    clock.advance(proposal, context.wallTimeMillis, context.clusterTimeMillis)));
+        }
+    }
+
     private static boolean mayRemoveFiles(CatalogChange change) {
         return change instanceof CatalogChange.TruncateTable
                 || change instanceof CatalogChange.DropRelation
@@ -146,6 +160,9 @@ final class CommitProcessor {
         }
         Set<Long> writeIds = new HashSet<>(commit.writeIds());
         for (CatalogChange change : commit.changes()) {
+            if (change instanceof CatalogChange.AppendHistory append && append.write() != null) {
+                requireWriteId(append.write(), writeIds);
+            }
             if (change instanceof CatalogChange.AppendWrite write) {
                 requireWriteId(write, writeIds);
             }

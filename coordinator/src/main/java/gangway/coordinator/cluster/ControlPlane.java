@@ -3,6 +3,8 @@ package gangway.coordinator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Predicates;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -29,6 +31,8 @@ import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +91,7 @@ public final class ControlPlane {
     private final Map<Long, SnapshotPin> pinsByRequestId = new HashMap<>();
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
     private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
+    private final Stopwatch uptime = Stopwatch.createStarted();
     private final AtomicInteger pendingCommitCount = new AtomicInteger();
     private volatile Catalog catalog = Catalog.INITIAL;
     private volatile long lastAnalyzeVersion;
@@ -156,7 +161,10 @@ public final class ControlPlane {
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         List<CatalogChange> committedChanges;
         try {
-            committedChanges = PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.limitStatistics(changes));
+            committedChanges = ImmutableList.<CatalogChange>builder()
+                    .add(proposeCommitTime())
+                    .addAll(PlacementDeduplicator.removeRepeatedPlacements(InsertMerger.limitStatistics(changes)))
+                    .build();
         } catch (RuntimeException | Error exception) {
             // The caller no longer owns writeIds, so nothing else would end their tickets.
             abortWrites(writeIds, SqlError.fromThrowable(exception));
@@ -168,6 +176,11 @@ public final class ControlPlane {
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
         var _ = commit.whenComplete((_, _) -> pendingCommitCount.decrementAndGet());
         return commit;
+    }
+
+    private CatalogChange proposeCommitTime() {
+        return new CatalogChange.ProposeCommitTime(
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), uptime.elapsed(TimeUnit.MICROSECONDS));
     }
 
     /** Fails {@code commit}, a result of {@link #commitTransaction}, with {@code error} if it is large and has not been sent. */

@@ -1,27 +1,19 @@
 package gangway.coordinator.compaction;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.HistoryMergePolicy;
 import gangway.control.catalog.Table;
-import gangway.control.catalog.TeamOptions;
-import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
-import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
-import gangway.coordinator.execution.Authorization;
 import gangway.coordinator.execution.CompactionJob;
-import gangway.coordinator.execution.CompactionPlanner;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
-import gangway.coordinator.execution.TransactionView;
-import gangway.coordinator.execution.WriteResult;
 import gangway.node.NodeTimer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -51,7 +43,7 @@ public final class Compactor implements AutoCloseable {
     private static final String SHORT_JOB_TEAM = "gangway_compaction";
     private static final String LONG_JOB_TEAM = "gangway_rewrite";
     static final ImmutableList<String> TEAMS = ImmutableList.of(SHORT_JOB_TEAM, LONG_JOB_TEAM);
-    private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
+
     private static final long MAX_BACKOFF_MILLIS = 32_000;
 
     /** The delay of a table's next job after consecutive failures, and the time at which it ends. */
@@ -104,7 +96,7 @@ public final class Compactor implements AutoCloseable {
             catalog.listChangedTables(examinedVersion).forEach(table -> pendingTableIds.add(table.getId()));
             examinedVersion = catalog.version();
             pendingTableIds.removeIf(
-                    tableId -> !needsCompaction(catalog.tables().get(tableId)));
+                    tableId -> !needsCompaction(catalog, catalog.tables().get(tableId)));
             backoffsByTableId.keySet().retainAll(pendingTableIds);
             for (long tableId : listOwnTableIds()) {
                 hasBacklog |= compactTable(tableId);
@@ -112,11 +104,12 @@ public final class Compactor implements AutoCloseable {
         }
     }
 
-    private static boolean needsCompaction(@Nullable Table table) {
+    private static boolean needsCompaction(Catalog catalog, @Nullable Table table) {
         return table != null
-                && table.writes().findNonEmptyShards().stream()
-                        .anyMatch(shard ->
-                                !CompactionPolicy.selectSegments(table, shard).isEmpty());
+                && (table.writes().findNonEmptyShards().stream()
+                                .anyMatch(shard -> !CompactionPolicy.selectSegments(table, shard)
+                                        .isEmpty())
+                        || new HistoryMergePolicy(catalog, table).needsMerge());
     }
 
     private List<Long> listOwnTableIds() {
@@ -153,7 +146,10 @@ public final class Compactor implements AutoCloseable {
             return false;
         }
         if (running == null) {
-            CompactionJob job = CompactionJob.selectLongJob(catalog, table);
+            CompactionJob rewrite = CompactionJob.selectLongJob(catalog, table);
+            CompactionJob job = rewrite.inputsByShard().isEmpty()
+                    ? CompactionJob.selectHistoryJob(catalog, table, /* isLong= */ true)
+                    : rewrite;
             if (!job.inputsByShard().isEmpty()) {
                 running = job;
                 longJob = job;
@@ -161,7 +157,7 @@ public final class Compactor implements AutoCloseable {
                 pendingTableIds.addLast(tableId);
                 executor.execute(() -> {
                     try {
-                        runJob(job, table);
+                        runJob(job, catalog);
                     } finally {
                         longJob = null;
                     }
@@ -169,20 +165,22 @@ public final class Compactor implements AutoCloseable {
             }
         }
         CompactionJob job = CompactionJob.selectShortJob(catalog, table, running);
-        return !job.inputsByShard().isEmpty() && runJob(job, table) && job.isFull();
+        boolean hasBacklog = !job.inputsByShard().isEmpty() && runJob(job, catalog) && job.isFull();
+        CompactionJob merge = CompactionJob.selectHistoryJob(catalog, table, /* isLong= */ false);
+        return (!merge.inputsByShard().isEmpty() && runJob(merge, catalog) && merge.isFull()) || hasBacklog;
     }
 
     /** Returns whether the job has replaced segments. If not, the table's next job is delayed. */
-    private boolean runJob(CompactionJob job, Table table) {
+    private boolean runJob(CompactionJob job, Catalog catalog) {
         try {
-            if (writeAndCommit(job, table)) {
+            if (new JobRunner(controlPlane, submitQuery, catalog, job).writeAndCommit()) {
                 backoffsByTableId.remove(job.tableId());
                 return true;
             }
         } catch (SqlException exception) {
             LOG.info(
                     "The compaction of table {} will be repeated: {}",
-                    table.definition().name(),
+                    catalog.getTable(job.tableId()).definition().name(),
                     exception.getMessage());
         }
         backoffsByTableId.compute(job.tableId(), (_, previous) -> {
@@ -199,37 +197,7 @@ public final class Compactor implements AutoCloseable {
         return "-- compaction of " + table.definition().name();
     }
 
-    private boolean writeAndCommit(CompactionJob job, Table table) {
-        String team = job.isLong() ? LONG_JOB_TEAM : SHORT_JOB_TEAM;
-        if (!controlPlane.getCatalog().teams().containsKey(team)) {
-            Blocking.awaitFuture(controlPlane.commitTransaction(
-                    List.of(new CatalogChange.CreateTeam(team, TEAM_OPTIONS, true)), List.of()));
-        }
-        QueryRequest request = QueryRequest.createSessionless(
-                        team, team, "", null, describeTicket(table), /* isDetached= */ false)
-                .withWrite(true);
-        QuerySpecification.Work work = new QuerySpecification.DistributedWork(new CompactionPlanner(job), 1, null);
-        try (QueryHandle handle = submitQuery.apply(
-                QuerySpecification.createInternal(request, TransactionView.EMPTY, work, Authorization.INTERNAL))) {
-            WriteResult write = handle.awaitWrite(_ -> {});
-            requireDurableFile(write);
-            Table compacted = Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()))
-                    .tables()
-                    .get(job.tableId());
-            return compacted != null
-                    && compacted.writes().getContents().writes().stream()
-                            .anyMatch(live -> write.writeIds().contains(live.writeId()));
-        }
-    }
-
-    /** Fails the ticket, whose error {@link RewriteWait} reads, if the commit would succeed by skipping every shard. */
-    private void requireDurableFile(WriteResult write) {
-        for (CatalogChange.AppendWrite change : Iterables.filter(write.changes(), CatalogChange.AppendWrite.class)) {
-            SqlException violation = WriteValidator.findDurabilityViolation(controlPlane.getCatalog(), change);
-            if (violation != null) {
-                controlPlane.abortWrites(write.writeIds(), violation.getError());
-                throw violation;
-            }
-        }
+    static String selectTeam(CompactionJob job) {
+        return job.isLong() ? LONG_JOB_TEAM : SHORT_JOB_TEAM;
     }
 }

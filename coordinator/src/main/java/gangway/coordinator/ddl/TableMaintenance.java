@@ -2,16 +2,19 @@ package gangway.coordinator.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
+import gangway.control.catalog.TableHistory;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.SchemaStatement;
@@ -44,7 +47,10 @@ final class TableMaintenance {
         List<TableDefinition> tables = selectTables(statement);
         requireColumns(statement, tables);
         if (statement.options().contains("vacuum")) {
-            vacuumTables(tables, statement.options().contains("full"));
+            vacuumTables(
+                    tables,
+                    listDroppedTableIds(statement, tables),
+                    statement.options().contains("full"));
         }
         if (statement.options().contains("analyze")) {
             tables.forEach(table -> analyzeTable(
@@ -95,7 +101,8 @@ final class TableMaintenance {
         CatalogView view = session.getCatalogView();
         List<? extends Relation> relations = statement.tables().isEmpty()
                 ? view.getCatalog().tables().values().stream()
-                        .filter(table -> !table.writes().isEmpty())
+                        .filter(table -> !table.writes().isEmpty()
+                                || view.getCatalog().history().getHistory(table).getByteCount() > 0)
                         .map(Table::definition)
                         .filter(table ->
                                 !CatalogView.isTemporarySchema(table.name().schema()))
@@ -115,12 +122,27 @@ final class TableMaintenance {
         return tables;
     }
 
-    /** Marks the shards that have deleted rows or, if {@code isFull}, all shards, and waits for their compaction. */
-    private void vacuumTables(List<TableDefinition> tables, boolean isFull) {
+    /** Returns the user's dropped tables that had the name of one of {@code tables} or, if the statement names none, all of them. */
+    private List<Long> listDroppedTableIds(SchemaStatement.Maintain statement, List<TableDefinition> tables) {
+        CatalogView view = session.getCatalogView();
+        Set<QualifiedName> names = Set.copyOf(Lists.transform(tables, TableDefinition::name));
+        return List.copyOf(Maps.filterValues(
+                        view.getCatalog().history().tables(),
+                        history -> history.drop() instanceof TableHistory.Drop drop
+                                && view.getAccess().identity().canActFor(history.owner())
+                                && (statement.tables().isEmpty() || names.contains(drop.name())))
+                .keySet());
+    }
+
+    /** Erases the history, marks the shards that have deleted rows or, if {@code isFull}, all shards, and waits for their compaction. */
+    private void vacuumTables(List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
-        List<CatalogChange> marks =
-                Lists.transform(tables, table -> new CatalogChange.RequestRewrite(table.id(), isFull));
+        List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
+        for (TableDefinition table : tables) {
+            marks.add(new CatalogChange.EraseHistory(table.id()));
+            marks.add(new CatalogChange.RequestRewrite(table.id(), isFull));
+        }
         Catalog catalog = session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
         for (TableDefinition table : tables) {
             Table marked = catalog.tables().get(table.id());

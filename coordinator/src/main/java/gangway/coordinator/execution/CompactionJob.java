@@ -2,17 +2,22 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.HistoryMergePolicy;
+import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Table;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param catalogVersion the version in which they were selected
  * @param isLong whether it rewrites large shards, which can take minutes
  * @param isFull whether it has reached its size limit, so that other shards may be waiting
+ * @param mergesHistory whether the inputs are history segments
  */
 public record CompactionJob(
-        long tableId, long catalogVersion, Map<Integer, List<Segment>> inputsByShard, boolean isLong, boolean isFull) {
+        long tableId,
+        long catalogVersion,
+        Map<Integer, List<Segment>> inputsByShard,
+        boolean isLong,
+        boolean isFull,
+        boolean mergesHistory) {
     private static final long MIN_LONG_ROW_COUNT = 1_250_000;
 
     /** A worker encodes its shards side by side, so this bounds its buffers. It also bounds the work that a failure wastes. */
@@ -51,6 +62,7 @@ public record CompactionJob(
                 /* isLong= */ false,
                 shard -> {
                     if (running != null
+                            && !running.mergesHistory
                             && running.tableId == table.getId()
                             && running.inputsByShard.containsKey(shard)) {
                         return CompactionPolicy.selectRecentSegments(table, shard, running.catalogVersion);
@@ -62,10 +74,40 @@ public record CompactionJob(
                 });
     }
 
+    /** Returns the next merge of the table's history segments, which may have no inputs. */
+    public static CompactionJob selectHistoryJob(Catalog catalog, Table table, boolean isLong) {
+        HistoryMergePolicy policy = new HistoryMergePolicy(catalog, table);
+        Catalog history = PastTables.substituteDeletedRows(catalog, table.getId());
+        Function<Boolean, CompactionJob> select =
+                isExpired -> selectJob(history, history.getTable(table.getId()), isLong, shard -> {
+                    List<Segment> segments = policy.selectSegments(shard, isExpired);
+                    return isLong == (countRows(segments) >= MIN_LONG_ROW_COUNT) ? segments : List.of();
+                });
+        CompactionJob expired = select.apply(true);
+        CompactionJob job = expired.inputsByShard.isEmpty() ? select.apply(false) : expired;
+        return new CompactionJob(
+                job.tableId, job.catalogVersion, job.inputsByShard, isLong, job.isFull, /* mergesHistory= */ true);
+    }
+
+    /** Returns the same job for only {@code shards}. */
+    public CompactionJob limitToShards(Set<Integer> shards) {
+        return new CompactionJob(
+                tableId,
+                catalogVersion,
+                Maps.filterKeys(inputsByShard, shards::contains),
+                isLong,
+                isFull,
+                mergesHistory);
+    }
+
     /** Returns the write ids of a shard's inputs, or none unless {@code table} still has them all. */
     long[] listLiveInputs(Table table, int shard) {
         List<Long> writeIds = listInputs(shard);
-        return CompactionPolicy.canReplaceWrites(table, shard, writeIds) ? Longs.toArray(writeIds) : new long[0];
+        // The output for no inputs is empty, so this must depend only on what never changes back before the commit.
+        return shard < table.definition().getShardCount()
+                        && new HashSet<>(Longs.asList(table.writes().getWriteIds(shard))).containsAll(writeIds)
+                ? Longs.toArray(writeIds)
+                : new long[0];
     }
 
     List<Long> listInputs(int shard) {
@@ -99,7 +141,13 @@ public record CompactionJob(
                 remainingRowCount -= Math.min(countRows(inputs), MAX_ROW_COUNT_PER_WORKER);
             }
         }
-        return new CompactionJob(table.getId(), catalog.version(), inputsByShard, isLong, remainingRowCount <= 0);
+        return new CompactionJob(
+                table.getId(),
+                catalog.version(),
+                inputsByShard,
+                isLong,
+                remainingRowCount <= 0,
+                /* mergesHistory= */ false);
     }
 
     private static long countRows(List<Segment> segments) {

@@ -2,10 +2,12 @@ package gangway.coordinator.execution;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
@@ -19,6 +21,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
 import gangway.planner.ExecutionTarget;
+import gangway.rpc.query.HistoryScan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,10 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Plans a compaction: for each shard of the job, a replica scans the selected writes and writes them as one. */
-public record CompactionPlanner(CompactionJob job) implements Function<ExecutionTarget, DistributedPlan> {
+public record CompactionPlanner(CompactionJob job, HistoryScan.Compaction history)
+        implements Function<ExecutionTarget, DistributedPlan> {
     @Override
     public DistributedPlan apply(ExecutionTarget target) {
         Catalog catalog = (Catalog) target.layout();
@@ -54,7 +57,11 @@ public record CompactionPlanner(CompactionJob job) implements Function<Execution
         }
 
         TableDefinition table = catalog.getTable(tableId).definition();
-        List<ScanColumn> columns = Stream.concat(table.columns().stream(), ColumnDefinition.ROW_ID.stream())
+        List<ScanColumn> columns = Streams.concat(
+                        table.columns().stream(),
+                        ColumnDefinition.ROW_ID.stream(),
+                        ColumnDefinition.COMMIT_TIMES.stream()
+                                .limit(history.output() == HistoryScan.Output.LIVE_ROWS ? 1 : 2))
                 .map(ScanColumn::of)
                 .toList();
         PlanNode root = new PlanNode.TableWrite(
@@ -79,6 +86,8 @@ public record CompactionPlanner(CompactionJob job) implements Function<Execution
     }
 
     private Iterable<Integer> findCurrentShards(Table table) {
-        return Iterables.filter(job.inputsByShard().keySet(), shard -> job.listLiveInputs(table, shard).length > 0);
+        return Iterables.filter(
+                job.inputsByShard().keySet(),
+                shard -> CompactionPolicy.canReplaceWrites(table, shard, job.listInputs(shard)));
     }
 }

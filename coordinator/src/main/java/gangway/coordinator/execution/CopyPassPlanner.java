@@ -32,7 +32,8 @@ public record CopyPassPlanner(CopyPass pass) implements Function<ExecutionTarget
                 scan.shards(),
                 List.copyOf(Lists.transform(shards, pass::getScannedWriteIds)),
                 /* isCacheable= */ false,
-                pass.isDeletion() ? List.copyOf(Lists.transform(shards, pass.newWriteIdsByShard()::get)) : null);
+                pass.isDeletion() ? List.copyOf(Lists.transform(shards, pass.newWriteIdsByShard()::get)) : null,
+                /* history= */ null);
     }
 
     /** The files are named after the table that gets them at the swap. */

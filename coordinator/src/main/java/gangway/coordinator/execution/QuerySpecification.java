@@ -19,6 +19,7 @@ import gangway.expression.SessionValues;
 import gangway.node.spool.SpoolSpace;
 import gangway.plan.DistributedPlan;
 import gangway.planner.ExecutionTarget;
+import gangway.rpc.query.HistoryScan;
 import gangway.sql.analysis.OutputColumn;
 import java.util.List;
 import java.util.function.Function;
@@ -202,7 +203,7 @@ public record QuerySpecification(
     @Nullable
     CompactionJob findCompactionJob() {
         return work instanceof DistributedWork distributed
-                        && distributed.planner() instanceof CompactionPlanner(CompactionJob job)
+                        && distributed.planner() instanceof CompactionPlanner(CompactionJob job, HistoryScan _)
                 ? job
                 : null;
     }
@@ -218,6 +219,14 @@ public record QuerySpecification(
     List<Integer> findMergeKeyColumnIds() {
         return work instanceof DistributedWork distributed && distributed.planner() instanceof StatementPlanner planner
                 ? planner.query().findMergeKeyColumnIds()
+                : null;
+    }
+
+    /** Returns null for a read of the current rows of the planned table {@code tableId}. */
+    @Nullable
+    HistoryScan findHistoryScan(long tableId) {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof CompactionPlanner planner
+                ? planner.history()
                 : null;
     }
 

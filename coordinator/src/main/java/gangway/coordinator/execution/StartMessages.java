@@ -204,7 +204,12 @@ final class StartMessages {
             boolean isCacheable =
                     table.definition().isReplicated() || table.writes().getRowCount() <= MAX_CACHED_TABLE_ROW_COUNT;
             scans.add(new TaskAssignment.ShardScan(
-                    scan.scanId(), scan.shards(), writeIds, isCacheable, /* deletingWriteIds= */ null));
+                    scan.scanId(),
+                    scan.shards(),
+                    writeIds,
+                    isCacheable,
+                    /* deletingWriteIds= */ null,
+                    specification.findHistoryScan(scan.tableId())));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());

@@ -302,6 +302,7 @@ final class RelationRows {
             case UPDATE -> "w";
             case DELETE -> "d";
             case TRUNCATE -> "D";
+            case HISTORY -> "h";
             case USAGE -> "U";
             case CREATE -> "C";
         };

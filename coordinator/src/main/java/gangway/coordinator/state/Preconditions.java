@@ -118,6 +118,13 @@ public final class Preconditions {
             case CatalogChange.TruncateTable(long tableId) -> addPrivileges(tableId, Set.of(Privilege.TRUNCATE));
             case CatalogChange.SetStatistics analysis -> requireRelationOwner(analysis.tableId());
             case CatalogChange.RequestRewrite rewrite -> requireRelationOwner(rewrite.tableId());
+            case CatalogChange.SetHistoryRetention retention -> requireRelationOwner(retention.tableId());
+            case CatalogChange.LinkColumn link -> requireRelationOwner(link.tableId());
+            case CatalogChange.UndropTable(CatalogChange.CreateTable creation) ->
+                requireTargetSchema(creation.definition().name().schema());
+            // The catalog checks the owners that these name or imply. That of a dropped table can only become the
+            // administrator.
+            case CatalogChange.CreateSnapshot _, CatalogChange.DropSnapshot _, CatalogChange.EraseHistory _ -> {}
             case CatalogChange.AlterTeam alter -> requireTeam(alter.name());
             case CatalogChange.SetTeamPaused pause -> requireTeam(pause.name());
             case CatalogChange.AllowSchemaCreation allow -> requireTeam(allow.team());
@@ -136,6 +143,10 @@ public final class Preconditions {
                     CatalogChange.TrimHistory _,
                     CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,
+                    CatalogChange.ProposeCommitTime _,
+                    CatalogChange.SetCommitTime _,
+                    CatalogChange.AppendHistory _,
+                    CatalogChange.ExpireHistory _,
                     CatalogChange.ReleaseFiles _,
                     CatalogChange.AssignShard _,
                     CatalogChange.ReportFiles _,

@@ -31,6 +31,11 @@ public record ColumnDefinition(
             new ColumnDefinition(-8, "$file_id", DataType.BIGINT, false),
             new ColumnDefinition(-9, "$file_position", DataType.BIGINT, false));
 
+    /** The pseudo-columns with the timestamps of the commits that added and deleted a row. Only compaction reads them. */
+    public static final List<ColumnDefinition> COMMIT_TIMES = List.of(
+            new ColumnDefinition(-4, "$inserted_at", DataType.BIGINT, false, null, 0L),
+            new ColumnDefinition(-5, "$deleted_at", DataType.BIGINT, false, null, Long.MAX_VALUE));
+
     public ColumnDefinition(
             int id,
             String name,

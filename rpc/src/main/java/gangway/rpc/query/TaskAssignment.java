@@ -46,11 +46,18 @@ public record TaskAssignment(
      *
      * @param isCacheable whether the table is replicated or small, so that workers may cache its hash tables
      * @param deletingWriteIds if not null, the scan emits only the rows that these later writes of each shard delete
+     * @param history null for a read of current rows
      */
     public record ShardScan(
             int scanId,
             int[] shards,
             List<long[]> writeIds,
             boolean isCacheable,
-            @Nullable List<long[]> deletingWriteIds) {}
+            @Nullable List<long[]> deletingWriteIds,
+            @Nullable HistoryScan history) {
+        /** Returns the table that has the files, given the id in the plan. */
+        public long getStoredTableId(long plannedTableId) {
+            return history instanceof HistoryScan.PastRead past ? past.tableId() : plannedTableId;
+        }
+    }
 }

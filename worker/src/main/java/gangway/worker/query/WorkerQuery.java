@@ -20,6 +20,7 @@ import gangway.node.spool.SpoolSpace;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
@@ -266,7 +267,12 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     boolean scansTable(long tableId) {
         // A later split may read other tables.
-        return !start.isLastSplit() || scannedTableIds.get().contains(tableId);
+        return !start.isLastSplit()
+                || scannedTableIds.get().contains(tableId)
+                || start.tasks().stream()
+                        .flatMap(task -> task.scans().stream())
+                        .anyMatch(scan ->
+                                scan.history() instanceof HistoryScan.PastRead past && past.tableId() == tableId);
     }
 
     @Override
@@ -411,8 +417,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
             List<PlanNode.TableScan> nodes =
                     PlanNodes.findNodes(getPlan().stageRoots().get(task.stageId()), PlanNode.TableScan.class);
             for (TaskAssignment.ShardScan scan : task.scans()) {
-                long tableId = Iterables.find(nodes, node -> node.scanId() == scan.scanId())
-                        .tableId();
+                long tableId = scan.getStoredTableId(Iterables.find(nodes, node -> node.scanId() == scan.scanId())
+                        .tableId());
                 for (int index = 0; index < scan.shards().length; index++) {
                     for (long writeId : scan.writeIds().get(index)) {
                         services.maintenance().checkSegment(new SegmentId(tableId, scan.shards()[index], writeId));

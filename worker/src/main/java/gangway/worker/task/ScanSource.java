@@ -10,8 +10,10 @@ import gangway.engine.context.Quota;
 import gangway.plan.ScanAssignment;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
+import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.storage.ColumnFilter;
+import gangway.storage.RowVisibility;
 import gangway.storage.ScanCursor;
 import gangway.storage.SegmentStore;
 import gangway.storage.ShardVersion;
@@ -20,6 +22,7 @@ import gangway.storage.TableScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Presents the task's shards of one table, as of the grant's catalog version, to the engine. Thread-safe. */
 final class ScanSource implements BatchSource {
@@ -66,12 +69,13 @@ final class ScanSource implements BatchSource {
         scan = assignment.deletingWriteIds() != null
                 ? store.openScanOfDeletedRows(node.tableId(), shards, assignment.deletingWriteIds(), columns)
                 : store.openScan(
-                        node.tableId(),
+                        assignment.getStoredTableId(node.tableId()),
                         shards,
                         columns,
                         List.copyOf(Lists.transform(
                                 node.domains(),
-                                domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))));
+                                domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))),
+                        selectVisibility(assignment.history()));
         scannedShards = new ScanAssignment(node.scanId(), node.tableId(), assignment.shards());
     }
 
@@ -121,5 +125,14 @@ final class ScanSource implements BatchSource {
 
     private static StoredColumn convertColumn(ScanColumn column) {
         return new StoredColumn(column.id(), column.type(), column.missingValue());
+    }
+
+    private static RowVisibility selectVisibility(@Nullable HistoryScan history) {
+        return switch (history) {
+            case HistoryScan.PastRead past -> new RowVisibility.Past(past.timeMicros());
+            case HistoryScan.Compaction compaction
+            when compaction.output() == HistoryScan.Output.DELETED_ROWS -> new RowVisibility.Deleted();
+            case null, default -> new RowVisibility.Live();
+        };
     }
 }

@@ -2,6 +2,7 @@ package gangway.worker.task;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Closer;
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.ColumnStatistics;
@@ -15,8 +16,11 @@ import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.BatchSizes;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
+import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
+import gangway.storage.CompactionInputs;
+import gangway.storage.DeletionTimes;
 import gangway.storage.SegmentId;
 import gangway.storage.ShardVersion;
 import gangway.storage.StoredColumn;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows,
@@ -47,6 +52,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final boolean storesRowIds;
     private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
+    private final @Nullable RowStamper stamper;
     private final Runnable checkpoint;
     private final LongAdder writtenBytes;
     private final MergeKeyCollector mergeKeys;
@@ -86,6 +92,16 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (storesRowIds) {
             storedColumns.addAll(List.of(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX));
         }
+        TaskAssignment.ShardScan scan = isCompaction ? assignment.scans().getFirst() : null;
+        if (scan != null && scan.history() instanceof HistoryScan.Compaction compaction) {
+            storedColumns.addAll(RowStamper.listTimeColumns(compaction.output()));
+            stamper = new RowStamper(
+                    compaction,
+                    node.input().getOutputTypes(),
+                    shard -> openInputs(scan, Ints.indexOf(scan.shards(), shard), compaction));
+        } else {
+            stamper = null;
+        }
         statistics = columns.stream()
                 .map(column -> new StatisticsCollector(column.type()))
                 .toList();
@@ -97,20 +113,28 @@ final class TableWriter implements BatchSink, AutoCloseable {
     void openScannedShards(TaskAssignment.ShardScan scan) {
         for (int index = 0; index < scan.shards().length; index++) {
             ShardWriter writer = getWriter(scan.shards()[index]);
-            services.store()
-                    .findExternalDeletions(
-                            node.table().id(),
-                            new ShardVersion(
-                                    scan.shards()[index], scan.writeIds().get(index)))
-                    .forEachWrite((writeId, rowIndexes) ->
-                            rowIndexes.forEach((int rowIndex) -> writer.deleteRow(writeId, rowIndex)));
+            if (scan.history() instanceof HistoryScan.Compaction compaction
+                    && compaction.output() == HistoryScan.Output.LIVE_ROWS) {
+                DeletionTimes deletions = openInputs(scan, index, compaction).findExternalDeletions();
+                deletions.forEachDeletion((_, writeId, rowIndex) -> writer.deleteRow(writeId, rowIndex));
+                writer.getEncoder().setDeletionTimes(deletions);
+            }
             reserveDeletionMemory();
         }
+    }
+
+    private CompactionInputs openInputs(TaskAssignment.ShardScan scan, int index, HistoryScan.Compaction compaction) {
+        return services.store()
+                .openCompactionInputs(
+                        node.table().id(),
+                        new ShardVersion(scan.shards()[index], scan.writeIds().get(index)),
+                        compaction::getCommitTime);
     }
 
     @Override
     public void writeBatch(int worker, Batch batch) {
         Batch rows = node.operation() == PlanNode.TableWrite.Operation.INSERT ? batch : applyDeletions(batch);
+        rows = stamper == null ? rows : stamper.stampRows(rows);
         if (rows.rowCount() == 0) {
             return;
         }

@@ -1,0 +1,222 @@
+package gangway.control.catalog;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next {@link CatalogHistory} while a commit is applied. All changes of a commit have one timestamp, so an epoch that the commit
+ * ends keeps the table as it was before the commit.
+ */
+final class HistoryDraft {
+    final MapDraft<String, NamedSnapshot> snapshots;
+    final MapDraft<Long, TableHistory> tables;
+    CommitClock clock;
+
+    /** The commit's timestamp. The changes of an open transaction are later than every readable time. */
+    long timeMicros = Long.MAX_VALUE;
+
+    private final CatalogDraft catalog;
+    private final Catalog base;
+    private final Map<Long, TableHistoryDraft> changedTables = new TreeMap<>();
+
+    HistoryDraft(CatalogDraft catalog, Catalog base) {
+        this.catalog = catalog;
+        this.base = base;
+        clock = base.history().clock();
+        snapshots = new MapDraft<>(base.history().snapshots());
+        tables = new MapDraft<>(base.history().tables());
+    }
+
+    /** Returns null if the table has no history, because it is temporary or gone, or the clock has not started. */
+    @Nullable
+    TableHistoryDraft findTable(long tableId) {
+        return findTable(tableId, catalog.tables.get(tableId));
+    }
+
+    private @Nullable TableHistoryDraft findTable(long tableId, @Nullable Table table) {
+        TableHistoryDraft changed = changedTables.get(tableId);
+        if (changed != null || !clock.isRunning()) {
+            return changed;
+        }
+        TableHistory history = tables.get(tableId);
+        if (history == null) {
+            if (table == null || CatalogHistory.isTemporary(table)) {
+                return null;
+            }
+            Table earlier = findBaseTable(tableId);
+            history = earlier == null
+                    ? TableHistory.createEmpty(table, timeMicros)
+                    : TableHistory.createEmpty(earlier, clock.startMicros());
+        }
+        changed = new TableHistoryDraft(tableId, history);
+        changedTables.put(tableId, changed);
+        return changed;
+    }
+
+    Set<Long> listChangedTableIds() {
+        return changedTables.keySet();
+    }
+
+    /** Takes every change of a table; {@code old} is null for a new one. */
+    @SuppressWarnings("ReferenceEquality")
+    void recordChange(@Nullable Table old, Table table) {
+        if (old != null && old.definition() == table.definition() && old.attributes() == table.attributes()) {
+            return;
+        }
+        TableHistoryDraft history = findTable(table.getId(), table);
+        if (history == null) {
+            return;
+        }
+        history.owner = table.attributes().owner();
+        if (old == null || old.definition() == table.definition()) {
+            return;
+        }
+        TableDefinition definition = table.definition();
+        history.lastAlterMicros = timeMicros;
+        history.endsEpoch |= old.groupId() != table.groupId()
+                || !old.definition().distribution().equals(definition.distribution());
+        for (ColumnDefinition column : old.definition().columns()) {
+            if (definition.getColumnIndex(column.id()) < 0) {
+                history.endsEpoch = true;
+                linkConvertedColumn(history, old.definition(), definition, column);
+            }
+        }
+    }
+
+    void recordTruncation(Table table) {
+        if (!table.writes().isEmpty() && findTable(table.getId()) instanceof TableHistoryDraft history) {
+            history.endsEpoch = true;
+        }
+    }
+
+    void recordDrop(Table table) {
+        if (findTable(table.getId(), table) instanceof TableHistoryDraft history) {
+            history.endsEpoch = true;
+            history.drop = new TableHistory.Drop(timeMicros, table.definition().name(), table.attributes());
+        }
+    }
+
+    /** Takes the {@code files} that are about to be added to {@code table}, and returns their {@link Write#timeMicros}. */
+    long recordWrite(Table table, List<ShardWrite> files, boolean isCompaction) {
+        if (!clock.isRunning()) {
+            return 0;
+        }
+        long deletedRowCount = 0;
+        for (ShardWrite file : files) {
+            deletedRowCount += file.deletedRowCount();
+        }
+        if (!isCompaction) {
+            if (deletedRowCount > 0 && findTable(table.getId()) instanceof TableHistoryDraft history) {
+                history.lastDeletionMicros = timeMicros;
+                history.replaceLastEpoch(history.epochs
+                        .getLast()
+                        .raisePeakRowCount(table.writes().getRowCount()));
+            }
+            return timeMicros;
+        }
+        Map<Long, BitSet> shardsByWriteId = WriteSet.findReplacedShards(files);
+        long minTimeMicros = timeMicros;
+        for (Write input : table.writes().getContents().writes()) {
+            if (shardsByWriteId.get(input.writeId()) instanceof BitSet shards) {
+                minTimeMicros = Math.min(minTimeMicros, input.timeMicros());
+                deletedRowCount -= shards.stream()
+                        .mapToLong(shard -> input.getPart(shard).segment().deletedRowCount())
+                        .sum();
+            }
+        }
+        if (findTable(table.getId()) instanceof TableHistoryDraft history) {
+            history.changesFiles = true;
+            history.discardsRows |= deletedRowCount < 0;
+        }
+        return minTimeMicros;
+    }
+
+    CatalogHistory build() {
+        StorageUsage heldUsage = base.history().heldUsage();
+        for (TableHistoryDraft changed : changedTables.values()) {
+            if (changed.discardsRows) {
+                eraseRows(changed, "compact");
+            }
+            if (changed.endsEpoch) {
+                endEpoch(changed);
+            }
+            TableHistory old = tables.get(changed.tableId);
+            TableHistory history = changed.build(snapshots.asMap().values());
+            if (old != null) {
+                heldUsage = heldUsage.addBytes(old.owner(), -old.heldByteCount());
+            }
+            if (history == null) {
+                tables.remove(changed.tableId);
+            } else {
+                tables.put(changed.tableId, history);
+                heldUsage = heldUsage.addBytes(history.owner(), history.heldByteCount());
+            }
+            if (changed.changesFiles) {
+                new HeldFiles(catalog).updateFiles(changed.tableId, changed.epochs);
+            }
+        }
+        return new CatalogHistory(clock, tables.asMap(), snapshots.asMap(), heldUsage);
+    }
+
+    /** Gives up all deleted rows of a table. Throws 55006 if a snapshot may need one, and names {@code action} in the error. */
+    void eraseRows(TableHistoryDraft history, String action) {
+        long lastRemovalMicros = history.drop != null ? Long.MAX_VALUE : history.lastDeletionMicros;
+        for (NamedSnapshot snapshot : snapshots.asMap().values()) {
+            if (snapshot.timeMicros() < lastRemovalMicros && snapshot.hasTable(history.tableId)) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "cannot %s table %s because snapshot \"%s\" holds rows that were removed from it"
+                                .formatted(
+                                        action,
+                                        history.drop != null
+                                                ? history.drop.name()
+                                                : catalog.requireTable(history.tableId)
+                                                        .definition()
+                                                        .name(),
+                                        snapshot.name()),
+                        "Drop the snapshot first.");
+            }
+        }
+        history.raiseHorizon(timeMicros);
+    }
+
+    private void endEpoch(TableHistoryDraft history) {
+        Epoch current = history.epochs.removeLast();
+        Table earlier = findBaseTable(history.tableId);
+        if (earlier != null) {
+            history.epochs.add(current.close(timeMicros, earlier));
+        }
+        Table table = catalog.tables.get(history.tableId);
+        if (table != null) {
+            history.epochs.add(Epoch.createCurrent(timeMicros, table));
+        }
+        history.lastDeletionMicros = timeMicros;
+        history.changesFiles = true;
+        history.raiseHorizon(clock.timeMicros() - history.retentionMillis * 1000);
+    }
+
+    private @Nullable Table findBaseTable(long tableId) {
+        Table table = base.tables().get(tableId);
+        return table == null || CatalogHistory.isTemporary(table) ? null : table;
+    }
+
+    /** A type change gives the name of the removed {@code column} to the interim column that it has filled. */
+    private static void linkConvertedColumn(
+            TableHistoryDraft history, TableDefinition old, TableDefinition definition, ColumnDefinition column) {
+        int index = definition.findColumnIndex(column.name());
+        int oldIndex = index < 0
+                ? -1
+                : old.getColumnIndex(definition.columns().get(index).id());
+        if (oldIndex >= 0 && old.columns().get(oldIndex).isInterim()) {
+            history.linkColumn(old.columns().get(oldIndex).id(), column.id());
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package gangway.control.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
+
+/** Finds the past versions of tables, and presents them to the planner as ordinary tables. */
+public final class PastTables {
+    private static final int MAX_CACHED_VERSION_COUNT = 256;
+
+    /** {@code tableWrites} and {@code historyWrites} are compared by identity. */
+    private record VersionKey(
+            WriteSet tableWrites, @Nullable WriteSet historyWrites, long timeMicros) {}
+
+    /** The statements that read one snapshot thereby share the summaries of its shards. */
+    private final Cache<VersionKey, WriteSet> versions = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_VERSION_COUNT)
+            .softValues()
+            .build();
+
+    /** The history that has one time of a table, and the table whose files hold its rows. */
+    public record Version(TableHistory history, Epoch epoch, Table table) {}
+
+    /** Throws 72000 unless {@code catalog} has every row that the table had at {@code timeMicros}. */
+    public static Version findVersion(Catalog catalog, long tableId, QualifiedName name, long timeMicros) {
+        CatalogHistory histories = catalog.history();
+        Table current = catalog.tables().get(tableId);
+        TableHistory history = current != null
+                ? histories.getHistory(current)
+                : histories.tables().get(tableId);
+        if (timeMicros > histories.clock().timeMicros()) {
+            throw createError(name, timeMicros, "that time is in the future");
+        }
+        Epoch epoch = history == null ? null : history.findEpoch(timeMicros);
+        if (history == null
+                || (timeMicros < history.horizonMicros()
+                        && histories.getRetainedTimes(tableId, 0).countSnapshots(timeMicros, timeMicros + 1) == 0)) {
+            throw createError(name, timeMicros, "that version is no longer kept");
+        }
+        if (epoch == null) {
+            throw createError(name, timeMicros, "the table has no history of that time");
+        }
+        return new Version(history, epoch, requireNonNull(epoch.table() != null ? epoch.table() : current));
+    }
+
+    public static SqlException createError(QualifiedName name, long timeMicros, String reason) {
+        return new SqlException(
+                SqlState.SNAPSHOT_TOO_OLD,
+                "cannot read table %s as of %s: %s"
+                        .formatted(name.name(), Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS), reason),
+                "gangway.table_history shows the earliest readable time of each table.");
+    }
+
+    /**
+     * Returns the definition of {@code version}: the columns that the table has now, with their names of now and their types of then.
+     * A column that was added since has the value that it gave to the existing rows.
+     *
+     * @param present the table as the statement's transaction sees it, or as it was dropped
+     */
+    public static PastTable describeVersion(
+            Version version, long timeMicros, TableDefinition present, TableHistory presentHistory) {
+        TableDefinition past = version.table().definition();
+        if (past.schemaVersion() > present.schemaVersion()) {
+            throw WriteValidator.createConflict("change of the definition of table " + present.name());
+        }
+        boolean isAltered = timeMicros
+                < Math.max(presentHistory.lastAlterMicros(), version.history().lastAlterMicros());
+        List<ColumnDefinition> columns = present.columns();
+        Distribution distribution = past.distribution();
+        if (isAltered) {
+            Map<Integer, ColumnDefinition> pastColumns = new HashMap<>();
+            past.columns().forEach(column -> pastColumns.put(presentHistory.getOriginalColumnId(column.id()), column));
+            columns = columns.stream()
+                    .map(column -> {
+                        ColumnDefinition earlier = pastColumns.get(presentHistory.getOriginalColumnId(column.id()));
+                        return (earlier == null || earlier.id() == column.id()
+                                        ? column
+                                        : earlier.withName(column.name()))
+                                .withNullable(true);
+                    })
+                    .toList();
+            if (distribution instanceof Distribution.Hashed hashed
+                    && !Lists.transform(columns, ColumnDefinition::id).containsAll(hashed.listShardColumnIds())) {
+                distribution = new Distribution.Unkeyed(hashed.shardCount());
+            }
+        }
+        return PastTable.create(new TableDefinition(present.id(), present.name(), columns, distribution), timeMicros);
+    }
+
+    /** Returns {@code catalog} with a table for each of {@code pastTables}, whose files are those of the committed {@code source}. */
+    public Catalog addTables(Catalog catalog, Catalog source, Collection<PastTable> pastTables) {
+        PMap<Long, Table> tables = PersistentMaps.toSortedMap(catalog.tables());
+        PMap<Long, PlacementGroup> groups = PersistentMaps.toSortedMap(catalog.groups());
+        for (PastTable past : pastTables) {
+            Version version =
+                    findVersion(source, past.tableId(), past.definition().name(), past.timeMicros());
+            Table stored = version.table();
+            WriteSet historyWrites = version.epoch().deletedRows().writes();
+            WriteSet writes = versions.asMap()
+                    .computeIfAbsent(
+                            new VersionKey(
+                                    stored.writes(), historyWrites.isEmpty() ? null : historyWrites, past.timeMicros()),
+                            _ -> selectWrites(version, past.timeMicros()));
+            tables = tables.plus(
+                    past.definition().id(),
+                    stored.withDefinition(PastTable.copyDefinition(past.definition(), past.tableId()))
+                            .withData(writes, stored.statistics(), stored.dataVersion()));
+            PlacementGroup group = source.groups().get(stored.groupId());
+            if (group != null || !groups.containsKey(stored.groupId())) {
+                groups = groups.plus(stored.groupId(), group != null ? group : placeEmptyGroup(source, stored));
+            }
+        }
+        return catalog.withStorage(tables, groups);
+    }
+
+    /** Returns {@code catalog} with the history segments of the current epoch of a table in place of its own, for their merge. */
+    public static Catalog substituteDeletedRows(Catalog catalog, long tableId) {
+        Table table = catalog.tables().get(tableId);
+        if (table == null) {
+            return catalog;
+        }
+        WriteSet writes = catalog.history()
+                .getHistory(table)
+                .epochs()
+                .getLast()
+                .deletedRows()
+                .writes();
+        return catalog.withStorage(
+                PersistentMaps.toSortedMap(catalog.tables())
+                        .plus(tableId, table.withData(writes, Map.of(), table.dataVersion())),
+                catalog.groups());
+    }
+
+    /** Returns the writes that may have rows of that time. Their row counts are estimates, and positive in every segment with rows. */
+    private static WriteSet selectWrites(Version version, long timeMicros) {
+        int shardCount = version.table().definition().getShardCount();
+        DeletedRows deletedRows = version.epoch().deletedRows();
+        List<Write> writes =
+                new ArrayList<>(version.table().writes().getContents().writes());
+        writes.removeIf(write -> write.timeMicros() > timeMicros);
+        long liveRowCount = WriteSet.fromWrites(shardCount, writes).getRowCount();
+        deletedRows.listWrites().stream()
+                .filter(write ->
+                        write.timeMicros() <= timeMicros && timeMicros < deletedRows.getMaxDeletionMicros(write))
+                .forEach(writes::add);
+        writes.sort(Comparator.comparingLong(Write::commitVersion));
+        long storedRowCount = writes.stream()
+                .flatMap(write -> write.listParts().stream())
+                .mapToLong(part -> part.segment().rowCount())
+                .sum();
+        long rowCount =
+                Math.max(liveRowCount, Math.min(storedRowCount, version.epoch().peakRowCount()));
+        double scale = (double) Math.max(1, rowCount) / Math.max(1, storedRowCount);
+        writes.replaceAll(write -> write.withParts(Lists.transform(write.listParts(), part -> scalePart(part, scale))));
+        return WriteSet.fromWrites(shardCount, writes);
+    }
+
+    private static Write.Part scalePart(Write.Part part, double scale) {
+        Segment segment = part.segment();
+        return new Write.Part(
+                part.shard(),
+                part.position(),
+                new Segment(segment.writeId(), (long) Math.ceil(segment.rowCount() * scale), 0, segment.byteCount()));
+    }
+
+    /** The group of a table without files ends with its last table. */
+    private static PlacementGroup placeEmptyGroup(Catalog catalog, Table table) {
+        PlacementGroup group = new PlacementGroup(
+                table.groupId(),
+                0,
+                Collections.nCopies(table.definition().getShardCount(), new ShardPlacement(List.of())));
+        return group.withShards(InitialPlacement.placeRemovedGroup(catalog, group, catalog.version()));
+    }
+}
