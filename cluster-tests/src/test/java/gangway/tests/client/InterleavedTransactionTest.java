@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Interleaves the transactions of two to four connections, with writes, schema changes, request ids, lost replies and
- * compaction. Each reply is that of a model, or 40001 with a cause, and the tables always equal the model's.
+ * Interleaves the transactions of two to four connections, with writes, schema changes, request ids, lost replies,
+ * compaction and, for every fourth seed, layout changes. Each reply is that of a model, or 40001 with a cause, and the tables always equal the model's.
  *
  * <p>The properties {@code gangway.transactions.seed} and {@code gangway.transactions.seeds} give the first seed and their number.
  */
@@ -81,6 +81,9 @@ class InterleavedTransactionTest extends ClientTestBase {
                 case 1, 2 -> assertTablesEqual(observer, model);
                 default -> clients.get(random.nextInt(clients.size())).runStep();
             }
+            if (seed % 4 == 3 && step % 20 == 10) {
+                changeLayout(observer, model, new Random(seed + step));
+            }
         }
         for (InterleavedClient client : clients) {
             while (client.hasOpenTransaction()) {
@@ -108,6 +111,17 @@ class InterleavedTransactionTest extends ClientTestBase {
                             .mapToObj(key -> new ModelDatabase.Row(key, 0, true))
                             .toList());
         }
+    }
+
+    /** For the open transactions, the swap is a change of the table's definition. */
+    private static void changeLayout(InterleavedClient client, ModelDatabase model, Random random) throws IOException {
+        String name = TransactionGenerator.TABLE_NAMES.get(random.nextInt(TransactionGenerator.TABLE_NAMES.size()));
+        String layout = List.of(
+                        "REPLICATED", "RANDOMLY", "BY (k)", "BY (k), SET (shards = 2)", "BY (k), SET (shards = 5)")
+                .get(random.nextInt(5));
+        assertThat(client.sendSql("ALTER TABLE %s SET DISTRIBUTED %s".formatted(name, layout)))
+                .isEqualTo("ALTER TABLE");
+        model.alterTable(name, name);
     }
 
     private static void assertTablesEqual(InterleavedClient client, ModelDatabase model) throws IOException {

@@ -2,6 +2,8 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.tests.fixture.GangwayCommand;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -222,6 +224,25 @@ class LayoutChangeTest extends ClientTestBase {
         change = startPausedChange("drafts", "(shards = 3)");
         client.execute("DROP TABLE drafts");
         assertThat(change.get()).isEqualTo("42P01");
+    }
+
+    @Test
+    void backsUpAndRestoresATableWithDeletionsOfCopiedRows() throws SQLException {
+        client.execute("CREATE SCHEMA archive");
+        createTable("archive.receipts", 5_000);
+        client.execute(
+                "ALTER TABLE archive.receipts SET (shards = 3)", "DELETE FROM archive.receipts WHERE id % 10 = 0");
+        List<String> checksum = client.queryRows(CHECKSUM_SQL + "archive.receipts");
+        String url = "postgresql://admin@127.0.0.1:%s/gangway".formatted(getSqlPort(0));
+        Path directory = cluster.getDirectory().resolve("backup");
+
+        GangwayCommand.runGangway("backup", "--url", url, "--directory", directory)
+                .requireSuccess();
+        client.execute("DROP TABLE archive.receipts");
+        GangwayCommand.runGangway("restore", "--url", url, "--directory", directory, "--table", "archive.receipts")
+                .requireSuccess();
+
+        assertThat(client.queryRows(CHECKSUM_SQL + "archive.receipts")).isEqualTo(checksum);
     }
 
     @Test

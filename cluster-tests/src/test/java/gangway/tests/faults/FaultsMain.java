@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             RandomFaultsCommand.class,
+            LayoutFaultsCommand.class,
             ReclaimCommand.class,
             PeakFailureCommand.class,
             RackFaultsCommand.class,

@@ -107,14 +107,21 @@ public sealed interface CatalogChange {
      *
      * @param workersByShard the placement of the group {@code groupId}, if it has no other table at the commit
      * @param omitsDrainedWorkers whether workers that were drained since get no replica; false only in logs up to 0.4.0
+     * @param hasCustomShardCount whether the shard count differs from the default; false in logs up to 0.5.0
      */
     record CreateTable(
             TableDefinition definition,
             String owner,
             long groupId,
             List<int[]> workersByShard,
-            boolean omitsDrainedWorkers)
-            implements DefinitionChange {}
+            boolean omitsDrainedWorkers,
+            boolean hasCustomShardCount)
+            implements DefinitionChange {
+        public CreateTable withPlacement(TableDefinition newDefinition, List<int[]> newWorkersByShard) {
+            return new CreateTable(
+                    newDefinition, owner, groupId, newWorkersByShard, omitsDrainedWorkers, hasCustomShardCount);
+        }
+    }
 
     /** Replaces a table's name or columns. {@code definition} has the next {@code schemaVersion}. */
     record AlterTable(TableDefinition definition) implements DefinitionChange {}

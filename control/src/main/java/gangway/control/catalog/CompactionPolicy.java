@@ -40,11 +40,12 @@ public final class CompactionPolicy {
     /** Returns whether {@code shard} still has all of {@code writeIds}, and no layout change is copying one of them. */
     public static boolean canReplaceWrites(Table table, int shard, List<Long> writeIds) {
         long frozenVersion = table.getFrozenVersion(shard);
-        return table.writes().listWrites(shard).stream()
-                .filter(write -> write.commitVersion() > frozenVersion)
-                .map(Write::writeId)
-                .collect(Collectors.toSet())
-                .containsAll(writeIds);
+        return shard < table.definition().getShardCount()
+                && table.writes().listWrites(shard).stream()
+                        .filter(write -> write.commitVersion() > frozenVersion)
+                        .map(Write::writeId)
+                        .collect(Collectors.toSet())
+                        .containsAll(writeIds);
     }
 
     /** Returns the marked shards, starting with those that have waited longest for their rewrite. */

@@ -59,7 +59,7 @@ final class GroupsDraft {
                 group.shards().size(),
                 table.name(),
                 table.getShardCount());
-        groups.put(group.id(), group.withTableCount(group.tableCount() + 1));
+        groups.put(group.id(), group.addTable(create.hasCustomShardCount()));
     }
 
     /** Counts a table whose files the group already has. */

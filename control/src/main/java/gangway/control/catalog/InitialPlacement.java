@@ -56,7 +56,8 @@ final class InitialPlacement {
                 owner,
                 groupId,
                 workersByShard.stream().map(Ints::toArray).toList(),
-                /* omitsDrainedWorkers= */ true);
+                /* omitsDrainedWorkers= */ true,
+                table.getShardCount() != ShardCountPolicy.getDefaultShardCount(catalog));
     }
 
     /** Returns the workers of a replicated table. */

@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
@@ -85,6 +86,10 @@ record LayoutEditor(CatalogDraft draft) {
         if (groupId != old.groupId()) {
             draft.groups.addTable(swap.placement(), draft.getWorkers(), draft.version);
             draft.groups.removeTable(old);
+            LayoutRules.checkPlacement(
+                    old.definition(),
+                    Lists.transform(draft.groups.getGroup(groupId).shards(), ShardPlacement::getAssignedWorkers),
+                    draft.getWorkers());
         }
         Table table = old.withDefinition(old.definition().applyDistribution(target))
                 .withGroupId(groupId)

@@ -1,11 +1,13 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
+import java.util.List;
 
 /** Decides which layout changes are allowed. */
 public final class LayoutRules {
@@ -42,6 +44,23 @@ public final class LayoutRules {
                 throw new SqlException(
                         SqlState.UNDEFINED_COLUMN,
                         "a column of the new layout of table %s was dropped or converted".formatted(table.name()));
+            }
+        }
+    }
+
+    /**
+     * Throws 58030 unless each shard's workers are on as many hosts and racks as a commit in this cluster can need. A group that is created
+     * while workers are down may have fewer, and rows that move there would become easier to lose.
+     */
+    public static void checkPlacement(
+            TableDefinition table, List<List<Integer>> workerIndexesByShard, List<Worker> workers) {
+        List<Worker> activeWorkers = workers.stream().filter(Worker::isActive).toList();
+        for (List<Integer> workerIndexes : workerIndexesByShard) {
+            if (!DurabilityRule.isRedundant(Lists.transform(workerIndexes, workers::get), activeWorkers)) {
+                throw new SqlException(
+                        SqlState.IO_ERROR,
+                        "too few workers, hosts or racks are live to store the new layout of table %s"
+                                .formatted(table.name()));
             }
         }
     }

@@ -20,14 +20,7 @@ public final class PlacementDeduplicator {
                     && lastTableIdsByGroupId.forcePut(
                                     create.groupId(), create.definition().id())
                             != null) {
-                result.set(
-                        index,
-                        new CatalogChange.CreateTable(
-                                create.definition(),
-                                create.owner(),
-                                create.groupId(),
-                                List.of(),
-                                create.omitsDrainedWorkers()));
+                result.set(index, create.withPlacement(create.definition(), List.of()));
             }
         }
         return result;

@@ -10,9 +10,14 @@ import org.pcollections.PMap;
  * their replicas, and move together. A group exists while it has a table or retained files.
  *
  * @param retainedWritesByTable the removed files that are still repaired and moved, including those of dropped tables
+ * @param hasCustomShardCount whether none of its tables got its shard count while that was the default
  */
 public record PlacementGroup(
-        long id, int tableCount, List<ShardPlacement> shards, Map<Long, List<RetainedWrite>> retainedWritesByTable) {
+        long id,
+        int tableCount,
+        List<ShardPlacement> shards,
+        Map<Long, List<RetainedWrite>> retainedWritesByTable,
+        boolean hasCustomShardCount) {
     static final long REPLICATED_GROUP_ID = 0;
 
     public PlacementGroup {
@@ -22,7 +27,7 @@ public record PlacementGroup(
     }
 
     public PlacementGroup(long id, int tableCount, List<ShardPlacement> shards) {
-        this(id, tableCount, shards, Map.of());
+        this(id, tableCount, shards, Map.of(), false);
     }
 
     /** Returns the id of the group that all replicated tables share, or all hashed tables with one shard count. */
@@ -40,11 +45,20 @@ public record PlacementGroup(
     }
 
     PlacementGroup withTableCount(int count) {
-        return new PlacementGroup(id, count, shards, retainedWritesByTable);
+        return new PlacementGroup(id, count, shards, retainedWritesByTable, hasCustomShardCount);
+    }
+
+    PlacementGroup addTable(boolean isCustom) {
+        return new PlacementGroup(
+                id,
+                tableCount + 1,
+                shards,
+                retainedWritesByTable,
+                isCustom && (tableCount == 0 || hasCustomShardCount));
     }
 
     PlacementGroup withShards(List<ShardPlacement> newShards) {
-        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable);
+        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable, hasCustomShardCount);
     }
 
     List<RetainedWrite> getRetainedWrites(long tableId) {
@@ -54,6 +68,10 @@ public record PlacementGroup(
     PlacementGroup withRetainedWrites(long tableId, List<RetainedWrite> writes) {
         PMap<Long, List<RetainedWrite>> retained = PersistentMaps.toSortedMap(retainedWritesByTable);
         return new PlacementGroup(
-                id, tableCount, shards, writes.isEmpty() ? retained.minus(tableId) : retained.plus(tableId, writes));
+                id,
+                tableCount,
+                shards,
+                writes.isEmpty() ? retained.minus(tableId) : retained.plus(tableId, writes),
+                hasCustomShardCount);
     }
 }

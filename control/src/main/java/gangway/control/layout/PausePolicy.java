@@ -65,7 +65,7 @@ final class PausePolicy {
     /** Returns the timeout of a new pause. That of a forced one doubles each time, so that the swap succeeds eventually. */
     long startPause(boolean isForced, long nowMillis) {
         return isForced
-                ? 2 * Math.max(getAllowanceMillis(nowMillis), roundMillis) << Math.min(forcedPauseCount++, 8)
+                ? (2 * Math.max(getAllowanceMillis(nowMillis), roundMillis)) << Math.min(forcedPauseCount++, 8)
                 : 2 * getAllowanceMillis(nowMillis);
     }
 

@@ -3,6 +3,8 @@ package gangway.control.layout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -42,7 +44,16 @@ final class TableCopy {
         placement = sourceShards.cardinality() == table.definition().getShardCount()
                 ? catalog.planTableCreation(target, LayoutRun.TEAM)
                 : new CatalogChange.CreateTable(
-                        target, LayoutRun.TEAM, table.groupId(), List.of(), /* omitsDrainedWorkers= */ true);
+                        target,
+                        LayoutRun.TEAM,
+                        table.groupId(),
+                        List.of(),
+                        /* omitsDrainedWorkers= */ true,
+                        /* hasCustomShardCount= */ true);
+        if (placement.groupId() != table.groupId()) {
+            LayoutRules.checkPlacement(
+                    target, Lists.transform(placement.workersByShard(), Ints::asList), catalog.workers());
+        }
     }
 
     long getTableId() {
@@ -154,13 +165,10 @@ final class TableCopy {
     private CatalogChange.CreateTable createStaging(TableDefinition source) {
         QualifiedName name = new QualifiedName(
                 source.name().schema(), "%s (layout %s)".formatted(source.name().name(), startVersion));
-        return new CatalogChange.CreateTable(
+        return placement.withPlacement(
                 source.applyDistribution(placement.definition().distribution())
                         .withIdentity(Long.MAX_VALUE - tableId, name),
-                placement.owner(),
-                placement.groupId(),
-                placement.workersByShard(),
-                placement.omitsDrainedWorkers());
+                placement.workersByShard());
     }
 
     private static long[] listWriteIds(Table table, int shard, long afterVersion, long throughVersion) {

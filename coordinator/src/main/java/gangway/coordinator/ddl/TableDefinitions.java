@@ -6,7 +6,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.Worker;
+import gangway.control.catalog.ShardCountPolicy;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SettingValue;
 import gangway.expression.SessionValues;
@@ -30,9 +30,6 @@ import java.util.function.UnaryOperator;
 /** Validates the columns and the distribution that a statement gives a table. */
 public final class TableDefinitions {
     private static final int MAX_COLUMN_COUNT = 1600;
-    private static final int MAX_SHARD_COUNT = 4096;
-    /** Lets a table of a small cluster spread over workers that are added later. */
-    private static final int MIN_DEFAULT_SHARD_COUNT = 8;
 
     private TableDefinitions() {}
 
@@ -128,9 +125,7 @@ public final class TableDefinitions {
 
     public static Distribution createDistribution(
             SchemaStatement.TableLayout layout, List<ColumnDefinition> columns, Catalog catalog) {
-        int workerCount = Math.max(
-                1, (int) catalog.workers().stream().filter(Worker::isActive).count());
-        int shardCount = Math.ceilDiv(MIN_DEFAULT_SHARD_COUNT, workerCount) * workerCount;
+        int shardCount = ShardCountPolicy.getDefaultShardCount(catalog);
         for (Option option : layout.options()) {
             if (!option.name().equals("shards")) {
                 throw SqlText.createError(
@@ -144,7 +139,8 @@ public final class TableDefinitions {
                         "a replicated table cannot have the parameter \"shards\"",
                         option.position());
             }
-            shardCount = new SettingValue(option.name(), option.requireValue()).parseInteger(1, MAX_SHARD_COUNT);
+            shardCount = new SettingValue(option.name(), option.requireValue())
+                    .parseInteger(1, ShardCountPolicy.MAX_SHARD_COUNT);
         }
         if (layout.isReplicated()) {
             return new Distribution.Replicated();

@@ -9,12 +9,14 @@ import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.LayoutChange;
 import gangway.control.catalog.Table;
+import gangway.control.layout.GrowthMonitor;
 import gangway.control.layout.LayoutRun;
 import gangway.control.layout.RunPolicy;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.execution.QueryService;
 import gangway.node.NodeTimer;
+import gangway.plan.catalog.Distribution;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,12 +32,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the layout changes that this coordinator has requested, and takes over those of coordinators without a lease. Thread-safe. */
+/**
+ * Runs the layout changes that this coordinator has requested, and takes over those of coordinators without a lease. It also
+ * requests the changes that a grown cluster needs. Thread-safe.
+ */
 public final class LayoutScheduler implements AutoCloseable {
     public static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
     private static final Logger LOG = LoggerFactory.getLogger(LayoutScheduler.class);
     private static final long TAKEOVER_CHECK_INTERVAL_MILLIS = 1_000;
+    private static final long GROWTH_CHECK_INTERVAL_MILLIS = 2_000;
 
     private final QueryService queries;
     private final ControlPlane controlPlane;
@@ -45,7 +51,9 @@ public final class LayoutScheduler implements AutoCloseable {
 
     // Confined to the running check.
     private final Set<Long> changingTableIds = new HashSet<>();
+    private final GrowthMonitor growth = new GrowthMonitor();
     private long examinedVersion = -1;
+    private long nextGrowthCheckMillis = Long.MIN_VALUE;
     private long nextTakeoverCheckMillis = Long.MIN_VALUE;
 
     public LayoutScheduler(QueryService queries) {
@@ -58,6 +66,7 @@ public final class LayoutScheduler implements AutoCloseable {
         if (!executor.isShutdown() && isCheckRunning.compareAndSet(false, true)) {
             executor.execute(() -> {
                 try {
+                    requestGrowth();
                     startChanges();
                 } finally {
                     isCheckRunning.set(false);
@@ -69,6 +78,19 @@ public final class LayoutScheduler implements AutoCloseable {
     @Override
     public synchronized void close() {
         executor.shutdownNow();
+    }
+
+    /** Every coordinator chooses the same tables, and the managers accept the first request. */
+    private void requestGrowth() {
+        if (NodeTimer.readClockMillis() >= nextGrowthCheckMillis) {
+            nextGrowthCheckMillis = NodeTimer.readClockMillis() + GROWTH_CHECK_INTERVAL_MILLIS;
+            Catalog catalog = controlPlane.getCatalog();
+            Map<Long, Distribution> targets =
+                    growth.pollTargets(catalog, NodeTimer.readClockMillis(), System.currentTimeMillis());
+            if (!targets.isEmpty()) {
+                var _ = new LayoutChanges(controlPlane).requestAutomaticChange(catalog, targets, "cluster growth");
+            }
+        }
     }
 
     private void startChanges() {

@@ -2,15 +2,18 @@ package gangway.simulator.cluster;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
+import gangway.control.layout.CopyPass;
 import gangway.control.query.PlanConstraints;
 import gangway.control.ticket.Demand;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,11 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
         COMPUTE,
         SCAN,
         INSERT,
-        COMPACT
+        /** Replaces a row in each of its shards. */
+        UPDATE,
+        COMPACT,
+        /** A pass of a layout change. */
+        COPY
     }
 
     /** The workers that read and write one shard in an attempt. */
@@ -62,12 +69,12 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
     }
 
     boolean isWrite() {
-        return kind == Kind.INSERT || kind == Kind.COMPACT;
+        return kind != Kind.COMPUTE && kind != Kind.SCAN;
     }
 
     /** Returns a plan within the team's limit, or null if no worker can serve a part of the statement. */
     @Nullable
-    Plan createPlan(Catalog catalog, String team) {
+    Plan createPlan(Catalog catalog, String team, boolean changesLayout) {
         int[] threadsByWorker = new int[catalog.workers().size()];
         int loweredCount = Math.min(threadCount, catalog.getMaxVectorThreads(team));
         List<ShardAccess> accesses = new ArrayList<>();
@@ -87,9 +94,16 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
                 return null;
             }
             Shard shard = shards.get(shardIndex);
+            // Compactions of only the latest files can commit during a layout change.
+            List<Segment> inputs = changesLayout && kind == Kind.COMPACT
+                    ? shard.segments()
+                            .subList(
+                                    Math.max(0, shard.segments().size() - threadCount),
+                                    shard.segments().size())
+                    : shard.segments();
             ShardAccess access = new ShardAccess(
                     shardIndex,
-                    kind == Kind.INSERT ? List.of() : Lists.transform(shard.segments(), Segment::writeId),
+                    kind == Kind.INSERT ? List.of() : Lists.transform(inputs, Segment::writeId),
                     kind == Kind.INSERT ? List.of() : List.of(readable[durationMillis % readable.length]),
                     shard.replicas().stream()
                             .map(Replica::workerIndex)
@@ -100,6 +114,41 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
                     .forEach(workerIndex -> threadsByWorker[workerIndex] = loweredCount);
             accesses.add(access);
         }
+        return new Plan(ResourceVector.of(threadsByWorker), accesses);
+    }
+
+    /** Like {@link #createPlan}, for a pass that writes {@code targetShards}. */
+    @Nullable
+    Plan createCopyPlan(Catalog catalog, CopyPass pass, Set<Integer> targetShards) {
+        pass.checkFiles(catalog);
+        List<ShardAccess> accesses = new ArrayList<>();
+        for (int shard : pass.newWriteIdsByShard().keySet()) {
+            int[] readable = catalog.getReadableReplicas(TABLE_ID, shard);
+            if (readable.length == 0) {
+                return null;
+            }
+            accesses.add(new ShardAccess(
+                    shard,
+                    Longs.asList(Longs.concat(
+                            pass.getScannedWriteIds(shard),
+                            pass.newWriteIdsByShard().get(shard))),
+                    List.of(readable[durationMillis % readable.length]),
+                    List.of()));
+        }
+        Catalog staged = catalog.applyChanges(List.of(pass.staging()));
+        for (int shard : targetShards) {
+            List<Integer> writers = staged.getShard(pass.staging().definition().id(), shard).replicas().stream()
+                    .map(Replica::workerIndex)
+                    .filter(index -> catalog.getWorker(index).isAlive())
+                    .toList();
+            if (writers.isEmpty()) {
+                return null;
+            }
+            accesses.add(new ShardAccess(shard, List.of(), List.of(), writers));
+        }
+        int[] threadsByWorker = new int[catalog.workers().size()];
+        accesses.forEach(access -> Iterables.concat(access.readers(), access.writers())
+                .forEach(workerIndex -> threadsByWorker[workerIndex] = 1));
         return new Plan(ResourceVector.of(threadsByWorker), accesses);
     }
 

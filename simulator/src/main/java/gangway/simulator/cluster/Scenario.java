@@ -10,6 +10,7 @@ import java.util.Set;
  *
  * @param rackCount worker i starts in rack i modulo this number; 0 if the workers start without racks
  * @param hasStorage whether queries read and write a table
+ * @param changesLayout whether that table also gets updates and layout changes
  * @param faultDurationMillis how long faults and new queries arrive
  * @param messageFaultRate the probability of each enabled kind of message fault
  */
@@ -21,13 +22,14 @@ record Scenario(
         int teamCount,
         int threadCapacity,
         boolean hasStorage,
+        boolean changesLayout,
         long faultDurationMillis,
         long maxOutageMillis,
         double messageFaultRate,
         Set<Fault> faults) {
     static final int MAX_RACK_COUNT = 3;
 
-    static Scenario drawScenario(EventLoop loop) {
+    static Scenario drawScenario(EventLoop loop, boolean changesLayout) {
         boolean isTimely = loop.drawBoolean(0.15);
         Set<Fault> faults = EnumSet.noneOf(Fault.class);
         for (Fault fault : Fault.values()) {
@@ -39,7 +41,7 @@ record Scenario(
         long maxOutageMillis = loop.drawBoolean(0.0005)
                 ? 2 * CoordinatorRegistry.RETENTION_MILLIS
                 : loop.drawBoolean(0.03) ? 120_000 : 13_000;
-        boolean hasStorage = loop.drawBoolean(0.3);
+        boolean hasStorage = loop.drawBoolean(0.3) || changesLayout;
         boolean hasRacks = hasStorage && loop.drawBoolean(0.6);
         if (!hasRacks) {
             faults.removeAll(EnumSet.of(Fault.RACK_LOSS, Fault.RACK_CHANGE));
@@ -56,7 +58,8 @@ record Scenario(
                 loop.random.nextInt(1, 4),
                 loop.random.nextInt(2, 7),
                 hasStorage,
-                loop.random.nextLong(3_000, 20_000),
+                changesLayout,
+                loop.random.nextLong(3_000, 20_000) * (changesLayout ? 2 : 1),
                 maxOutageMillis,
                 loop.random.nextDouble(0.01, 0.25),
                 faults);

@@ -7,6 +7,7 @@ import gangway.control.catalog.FileId;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.layout.CopyPass;
 import gangway.control.query.AttemptTracker;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.WorkerGrant;
@@ -31,6 +32,7 @@ final class SimulatedAttempt {
 
     private final QueryModel model;
     private final QueryModel.Plan plan;
+    private CatalogChange.@Nullable AppendWrite modeledWrite;
 
     SimulatedAttempt(
             CoordinatorEffect.TicketGranted granted,
@@ -77,7 +79,15 @@ final class SimulatedAttempt {
         }
     }
 
+    /** Makes {@code rows} decide the files of this attempt. */
+    void modelRows(RowModel rows, @Nullable CopyPass pass) {
+        modeledWrite = rows.createWrite(this, model, plan, pass);
+    }
+
     CatalogChange.AppendWrite createChange() {
+        if (modeledWrite != null) {
+            return modeledWrite;
+        }
         boolean isCompaction = model.kind() == QueryModel.Kind.COMPACT;
         List<ShardWrite> files = plan.accesses().stream()
                 .map(access -> new ShardWrite(

@@ -9,6 +9,8 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.layout.CopyPass;
+import gangway.control.layout.LayoutRun;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
@@ -45,8 +47,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     private final Map<Long, SimulatedQuery> queriesById = new LinkedHashMap<>();
     private final Map<Long, SimulatedQuery> queriesByGrantIndex = new LinkedHashMap<>();
-    private final Map<Long, SimulatedAttempt> commitsByRequestId = new HashMap<>();
-    private final Map<Long, Long> ticketIdsByReadId = new HashMap<>();
+
     /** For each pending request, the committed catalog version at its start. */
     private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
 
@@ -54,6 +55,9 @@ final class SimulatedCoordinator extends SimulatedNode {
     private final Map<Integer, Long> suspicionEndMillisByWorker = new HashMap<>();
 
     private final Deque<CoordinatorEffect> pendingEffects = new ArrayDeque<>();
+    private final Map<Long, Consumer<@Nullable SqlError>> commitListenersByRequestId = new HashMap<>();
+    private final Map<Long, Consumer<ReadResult>> readListenersByRequestId = new HashMap<>();
+    private @Nullable SimulatedLayouts layouts;
     private @Nullable CoordinatorController controller;
     private long tickCount;
     private long leaderTerm;
@@ -70,7 +74,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     boolean isIdle() {
         return queriesById.isEmpty()
                 && minVersionsByRequestId.isEmpty()
-                && ticketIdsByReadId.isEmpty()
+                && readListenersByRequestId.isEmpty()
                 && getController().getQueryCount() == 0;
     }
 
@@ -91,10 +95,38 @@ final class SimulatedCoordinator extends SimulatedNode {
     /** Cancels a random query of this coordinator, as a client's disconnect does. */
     void cancelLocalQuery() {
         if (!queriesById.isEmpty()) {
-            SimulatedQuery query = loop.drawElement(List.copyOf(queriesById.values()));
-            simulation.ticketChecker.onCancelRequested(query.request);
-            performTicketAction(query, query.retries.onCancelled(CANCELLED));
+            cancelQuery(loop.drawElement(List.copyOf(queriesById.values())));
         }
+    }
+
+    void cancelQuery(SimulatedQuery query) {
+        simulation.ticketChecker.onCancelRequested(query.request);
+        performTicketAction(query, query.retries.onCancelled(CANCELLED));
+    }
+
+    boolean hasQuery(SimulatedQuery query) {
+        return queriesById.containsKey(query.queryId);
+    }
+
+    SimulatedLayouts getLayouts() {
+        return requireNonNull(layouts);
+    }
+
+    SimulatedQuery submitPass(CopyPass pass) {
+        // The mask makes the request unique.
+        QueryModel model =
+                new QueryModel(QueryModel.Kind.COPY, loop.random.nextInt(), 1, (int) loop.drawDuration(2_000));
+        QueryRequest request = QueryRequest.createSessionless(
+                        LayoutRun.TEAM, LayoutRun.TEAM, "", null, model.formatSql(), /* isDetached= */ false)
+                .withWrite(true);
+        SimulatedQuery query = new SimulatedQuery(getController().allocateId(), request, 0, this);
+        query.pass = pass;
+        submitTicket(query);
+        return query;
+    }
+
+    void abortWrites(List<Long> writeIds, SqlError error) {
+        performEffects(getController().abortWrites(writeIds, error));
     }
 
     void cancelTicket(long ticketId) {
@@ -114,17 +146,30 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void readTicket(long ticketId) {
+        readState(
+                new ReadRequest.GetTicket(ticketId),
+                result -> simulation.ticketChecker.requireTicket(ticketId, result));
+    }
+
+    void readState(ReadRequest request, Consumer<ReadResult> listener) {
         long requestId = getController().allocateId();
-        ticketIdsByReadId.put(requestId, ticketId);
-        performEffects(getController().readState(requestId, new ReadRequest.GetTicket(ticketId)));
+        readListenersByRequestId.put(requestId, listener);
+        performEffects(getController().readState(requestId, request));
     }
 
     void commitChanges(List<CatalogChange> changes) {
-        performEffects(getController().commitTransaction(allocateRequestId(), changes, List.of()));
+        commitChanges(changes, List.of(), _ -> {});
+    }
+
+    void commitChanges(List<CatalogChange> changes, List<Long> writeIds, Consumer<@Nullable SqlError> listener) {
+        long requestId = allocateRequestId();
+        commitListenersByRequestId.put(requestId, listener);
+        performEffects(getController().commitTransaction(requestId, changes, writeIds));
     }
 
     @Override
     void onStart() {
+        layouts = new SimulatedLayouts(this);
         leaderChangedAtMillis = readClockMillis();
         controller = new CoordinatorController(
                 new CoordinatorIdentity(name, loop.random.nextLong(), name), simulation.listManagerAddresses());
@@ -135,8 +180,9 @@ final class SimulatedCoordinator extends SimulatedNode {
         simulation.ledgerChecker.onCoordinatorCrashed(getController().getCoordinatorId());
         queriesById.clear();
         queriesByGrantIndex.clear();
-        commitsByRequestId.clear();
-        ticketIdsByReadId.clear();
+
+        commitListenersByRequestId.clear();
+        readListenersByRequestId.clear();
         minVersionsByRequestId.clear();
         suspicionEndMillisByWorker.clear();
     }
@@ -146,6 +192,7 @@ final class SimulatedCoordinator extends SimulatedNode {
         performEffects(getController().onTick(readClockMillis()));
         if (++tickCount % TICKS_PER_ATTEMPT_TICK == 0) {
             notifyAttempts(AttemptTracker::onTick);
+            getLayouts().onTick();
         }
     }
 
@@ -222,13 +269,13 @@ final class SimulatedCoordinator extends SimulatedNode {
                     throw new PromiseViolation(
                             "P6", name + " completed a request without catalog version " + minVersion);
                 }
-                SimulatedAttempt write = commitsByRequestId.remove(completed.requestId());
-                if (write != null) {
-                    simulation.storageChecker.onCommitAnswered(write.grant.grantIndex(), completed.error());
+                Consumer<@Nullable SqlError> listener = commitListenersByRequestId.remove(completed.requestId());
+                if (listener != null) {
+                    listener.accept(completed.error());
                 }
             }
             case CoordinatorEffect.ReadCompleted(long requestId, ReadResult result) ->
-                simulation.ticketChecker.requireTicket(requireNonNull(ticketIdsByReadId.remove(requestId)), result);
+                requireNonNull(readListenersByRequestId.remove(requestId)).accept(result);
         }
     }
 
@@ -302,6 +349,9 @@ final class SimulatedCoordinator extends SimulatedNode {
             query.splits = null;
         }
         query.attempt = new SimulatedAttempt(granted, query.model, plan, this::sendMessage, readClockMillis());
+        if (simulation.scenario.changesLayout() && query.model.isWrite()) {
+            query.attempt.modelRows(simulation.rowModel, query.pass);
+        }
         queriesByGrantIndex.put(grant.grantIndex(), query);
         query.retries.onAttemptStarted(grant);
         if (query.model.isWrite()) {
@@ -385,7 +435,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             loss.suspectedWorkers()
                     .forEach(worker ->
                             suspicionEndMillisByWorker.put(worker, readClockMillis() + SUSPICION_DURATION_MILLIS));
-        } else if (failure == null && query.model.isWrite()) {
+        } else if (failure == null && query.model.isWrite() && query.pass == null) {
             failure = findConflict(attempt);
         }
         switch (query.retries.onAttemptEnded(failure)) {
@@ -403,6 +453,8 @@ final class SimulatedCoordinator extends SimulatedNode {
                 if (query.splits != null) {
                     simulation.incrementCounter(Counter.SPLIT_QUERIES);
                     query.checkOutputs(query.splits.listOutputs());
+                } else if (query.pass != null) {
+                    getLayouts().onPassSucceeded(query, attempt.createChange());
                 } else if (query.model.isWrite()) {
                     // The delay is the rest of the transaction.
                     scheduleTask(loop.drawDuration(3_000), () -> commitWrite(attempt));
@@ -443,10 +495,12 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     private void commitWrite(SimulatedAttempt attempt) {
         CatalogChange.AppendWrite change = attempt.createChange();
-        long requestId = allocateRequestId();
-        commitsByRequestId.put(requestId, attempt);
+
         simulation.storageChecker.onCommitRequested(attempt.grant, change);
-        performEffects(getController().commitTransaction(requestId, List.of(change), List.of(change.writeId())));
+        commitChanges(
+                List.of(change),
+                List.of(change.writeId()),
+                error -> simulation.storageChecker.onCommitAnswered(change.writeId(), error));
     }
 
     private void sendMessage(String address, Object message) {

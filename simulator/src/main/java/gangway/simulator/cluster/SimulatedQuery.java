@@ -6,6 +6,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.layout.CopyPass;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.FailureCause;
 import gangway.control.query.PlanConstraints;
@@ -39,6 +40,9 @@ final class SimulatedQuery implements ReplanPolicy.Planner {
     final long minRowCount;
 
     private final SimulatedCoordinator coordinator;
+
+    @Nullable
+    CopyPass pass;
 
     @Nullable
     SimulatedAttempt attempt;
@@ -84,7 +88,9 @@ final class SimulatedQuery implements ReplanPolicy.Planner {
 
     /** Throws as the real planner does if a shard has no readable replica. */
     QueryModel.Plan createPlan(Catalog catalog) {
-        QueryModel.Plan plan = model.createPlan(catalog, request.team());
+        QueryModel.Plan plan = pass == null
+                ? model.createPlan(catalog, request.team(), coordinator.simulation.scenario.changesLayout())
+                : model.createCopyPlan(catalog, pass, coordinator.simulation.rowModel.listTargetShards(pass));
         if (plan == null) {
             throw new SqlException(NO_REPLICA);
         }
@@ -92,7 +98,7 @@ final class SimulatedQuery implements ReplanPolicy.Planner {
     }
 
     long getWrittenTableId() {
-        return model.isWrite() ? QueryModel.TABLE_ID : 0;
+        return model.isWrite() && pass == null ? QueryModel.TABLE_ID : 0;
     }
 
     void onAttemptLost(FailureCause cause, long lostMillis) {

@@ -31,6 +31,7 @@ public final class Simulation {
     final LedgerChecker ledgerChecker;
     final TicketChecker ticketChecker;
     final StorageChecker storageChecker;
+    final RowModel rowModel = new RowModel();
     final List<SimulatedNode> nodes = new ArrayList<>();
     final List<SimulatedManager> managers;
     final List<SimulatedCoordinator> coordinators;
@@ -40,11 +41,11 @@ public final class Simulation {
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     private int pendingRecoveryCount;
 
-    /** Creates the run of {@code seed}. {@code tracer} receives a line for each message, commit and fault. */
+    /** Creates the run of {@code seed}, which has layout changes if it is negative. {@code tracer} receives a line for each message, commit and fault. */
     public Simulation(long seed, @Nullable Consumer<String> tracer) {
         this.tracer = tracer;
         loop = new EventLoop(seed);
-        scenario = Scenario.drawScenario(loop);
+        scenario = Scenario.drawScenario(loop, /* changesLayout= */ seed < 0);
         network = new Network(this);
         log = new ConsensusLog(this);
         ledgerChecker = new LedgerChecker(this);
@@ -179,6 +180,10 @@ public final class Simulation {
             if (!worker.runningGrants.isEmpty() || worker.getTombstoneCount() > 0) {
                 return worker.name + " has threads or tombstones";
             }
+        }
+        if (scenario.changesLayout()
+                && getCatalog().getTable(QueryModel.TABLE_ID).findActiveLayoutChange() != null) {
+            return "a layout change is unfinished";
         }
         return storageChecker.findPendingRepair();
     }

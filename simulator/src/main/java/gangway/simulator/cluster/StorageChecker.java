@@ -2,6 +2,7 @@ package gangway.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -14,6 +15,7 @@ import gangway.control.catalog.Worker;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,7 +52,11 @@ final class StorageChecker {
         if (error == null) {
             CatalogChange.AppendWrite write =
                     requireNonNull(commitsByWriteId.get(writeId)).write();
-            confirmedRowCount += write.isCompaction() ? 0 : write.shards().size();
+            confirmedRowCount += write.isCompaction()
+                    ? 0
+                    : write.shards().stream()
+                            .mapToLong(file -> file.rowCount() - file.deletedRowCount())
+                            .sum();
             simulation.incrementCounter(write.isCompaction() ? Counter.COMPACTIONS : Counter.COMMITTED_WRITES);
         }
         if (error == null || error.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
@@ -86,6 +92,9 @@ final class StorageChecker {
 
     void onFileDeleted(SimulatedWorker worker, FileId file) {
         Catalog catalog = simulation.getCatalog();
+        if (file.shard() >= catalog.getTable(file.tableId()).definition().getShardCount()) {
+            return;
+        }
         Shard shard = catalog.getShard(file.tableId(), file.shard());
         boolean isCommitted = shard.segments().stream().anyMatch(segment -> segment.writeId() == file.writeId());
         if (isCommitted
@@ -156,7 +165,7 @@ final class StorageChecker {
             return;
         }
         List<Shard> shards = simulation.getCatalog().listShards(QueryModel.TABLE_ID);
-        long[] expectedRowCounts = new long[shards.size()];
+        List<CatalogChange.AppendWrite> committedWrites = new ArrayList<>();
         commitsByWriteId.forEach((writeId, commit) -> {
             Ticket ticket = simulation.ticketChecker.getTicket(commit.grant().ticketId());
             boolean isCommitted = ticket.state() == TicketState.SUCCEEDED
@@ -166,9 +175,18 @@ final class StorageChecker {
                         "P6", "the answer to the commit of write %s contradicts %s".formatted(writeId, ticket));
             }
             if (isCommitted && !commit.write().isCompaction()) {
-                commit.write().shards().forEach(file -> expectedRowCounts[file.shard()] += file.rowCount());
+                committedWrites.add(commit.write());
             }
         });
+        if (simulation.scenario.changesLayout()) {
+            simulation.rowModel.checkRows(
+                    simulation.getCatalog().getTable(QueryModel.TABLE_ID),
+                    Lists.transform(committedWrites, CatalogChange.AppendWrite::writeId));
+            return;
+        }
+        long[] expectedRowCounts = new long[shards.size()];
+        committedWrites.forEach(
+                write -> write.shards().forEach(file -> expectedRowCounts[file.shard()] += file.rowCount()));
         long[] rowCounts = shards.stream().mapToLong(Shard::getRowCount).toArray();
         if (!Arrays.equals(rowCounts, expectedRowCounts)) {
             throw new PromiseViolation(

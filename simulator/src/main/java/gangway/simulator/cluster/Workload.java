@@ -5,6 +5,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings.QueueOrder;
+import gangway.control.layout.LayoutRun;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.catalog.ColumnDefinition;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** The clients and the administrator: queries, repeated requests, lookups, cancels, erasures and changes of priorities, teams and workers. */
 final class Workload {
-    private static final int MAX_SHARD_COUNT = 4;
+    static final int MAX_SHARD_COUNT = 4;
     private static final List<String> USER_NAMES = List.of("ana", "ben");
     private static final List<QueueOrder> QUEUE_ORDERS =
             List.of(QueueOrder.FIFO, QueueOrder.FIFO, QueueOrder.BACKFILL, QueueOrder.FAIR, QueueOrder.FAIR);
@@ -40,6 +41,9 @@ final class Workload {
     List<CatalogChange> createInitialChanges() {
         List<CatalogChange> changes = new ArrayList<>();
         teams.forEach(team -> changes.add(new CatalogChange.CreateTeam(team, drawTeamOptions(), false)));
+        if (simulation.scenario.changesLayout()) {
+            changes.add(new CatalogChange.CreateTeam(LayoutRun.TEAM, TeamOptions.NONE, false));
+        }
         if (simulation.scenario.hasStorage()) {
             TableDefinition table = new TableDefinition(
                     QueryModel.TABLE_ID,
@@ -55,6 +59,10 @@ final class Workload {
         SimulatedCoordinator coordinator = loop.drawElement(simulation.coordinators);
         if (!coordinator.isRunning()
                 || coordinator.getController().getCatalog().teams().isEmpty()) {
+            return;
+        }
+        if (simulation.scenario.changesLayout() && loop.drawBoolean(0.08)) {
+            coordinator.getLayouts().requestChange();
             return;
         }
         QueryRequest earlier =
@@ -112,6 +120,9 @@ final class Workload {
                 : loop.drawBoolean(0.15)
                         ? QueryModel.Kind.COMPACT
                         : loop.drawBoolean(0.5) ? QueryModel.Kind.SCAN : QueryModel.Kind.INSERT;
+        if (simulation.scenario.changesLayout() && kind != QueryModel.Kind.COMPACT && loop.drawBoolean(0.4)) {
+            kind = QueryModel.Kind.UPDATE;
+        }
         int targetCount = simulation.scenario.hasStorage() ? MAX_SHARD_COUNT : simulation.workers.size();
         QueryModel model = new QueryModel(
                 kind,
@@ -126,7 +137,9 @@ final class Workload {
                         model.formatSql(),
                         loop.drawBoolean(0.2) ? Map.of(Priority.SETTING, Priority.BATCH.getSqlName()) : Map.of(),
                         loop.drawBoolean(0.5))
-                .withWrite(model.isWrite());
+                .withWrite(model.isWrite())
+                .withDeletedTableId(kind == QueryModel.Kind.UPDATE ? QueryModel.TABLE_ID : 0)
+                .withWrittenTableId(model.isWrite() && kind != QueryModel.Kind.COMPACT ? QueryModel.TABLE_ID : 0);
     }
 
     private TeamOptions drawTeamOptions() {

@@ -11,13 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SimulationTest {
     @Test
     void keepsPromisesAndReachesEveryCountedPath() {
-        SeedSweep sweep = SeedSweep.runSeeds(0, 1_000, 2);
+        SeedSweep sweep = SeedSweep.runSeeds(-200, 1_200, 2);
 
         assertThat(sweep.getCounters()).containsOnlyKeys(Counter.values());
     }
 
     @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(longs = {-2, -1, 1, 2, 3, 4, 5, 6, 7, 8})
     void replaysSeedExactly(long seed) {
         assertThat(recordTrace(seed)).hasSizeGreaterThan(100).isEqualTo(recordTrace(seed));
     }

@@ -42,8 +42,14 @@ enum PlantedBug {
     COMMIT_WITHOUT_INTENT,
     STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
-    PINNED_FILES_DELETED;
+    PINNED_FILES_DELETED,
+    SWAP_IGNORES_LATER_FILES,
+    OLD_LAYOUT_WRITTEN_AFTER_SWAP,
+    SWAP_IGNORES_DURABILITY,
+    COPY_SKIPS_DELETIONS,
+    COPY_READS_COMPACTED_FILES_TWICE;
 
+    private static final String LAYOUT_EDITOR = "catalog/LayoutEditor";
     private static final String LEDGER = "worker/WorkerLedger";
     private static final String FAIR_QUEUE = "admission/FairQueue";
 
@@ -145,6 +151,17 @@ enum PlantedBug {
             case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/FileCollector", "openWriteIds.contains(file.writeId())", "false");
             case PINNED_FILES_DELETED -> createEdit("worker/FileCollector", "!isPinned", "true");
+            case SWAP_IGNORES_LATER_FILES -> createEdit(LAYOUT_EDITOR, "if (hasLaterFile)", "if (false)");
+            case OLD_LAYOUT_WRITTEN_AFTER_SWAP ->
+                createEdit("catalog/WriteValidator", "checkSchemaVersion(table, write.schemaVersion());", "");
+            case SWAP_IGNORES_DURABILITY ->
+                createEdit(LAYOUT_EDITOR, "new StorageEditor(draft).acceptFiles(table, write)", "write.shards()");
+            case COPY_SKIPS_DELETIONS -> createEdit("layout/TableCopy", "segment.deletedRowCount() > 0", "false");
+            case COPY_READS_COMPACTED_FILES_TWICE ->
+                List.of(
+                        new Edit("catalog/CompactionPolicy", "write.commitVersion() > frozenVersion", "true"),
+                        new Edit("layout/TableCopy", "earlierFileCount != copiedFileCount", "false"),
+                        new Edit(LAYOUT_EDITOR, "fileCount != swap.copiedFileCount()", "false"));
         };
     }
 
@@ -158,6 +175,11 @@ enum PlantedBug {
                     FAIR_TURNS_MISSING_FROM_SNAPSHOT,
                     EXPRESS_LEAVES_NO_ROOM,
                     RETRY_BEHIND_FAIR_HEAD -> FairOrderCheck.class;
+            case SWAP_IGNORES_LATER_FILES,
+                    OLD_LAYOUT_WRITTEN_AFTER_SWAP,
+                    SWAP_IGNORES_DURABILITY,
+                    COPY_SKIPS_DELETIONS,
+                    COPY_READS_COMPACTED_FILES_TWICE -> PlantedBugTest.LayoutCheck.class;
             default -> PlantedBugTest.FaultCheck.class;
         };
     }

@@ -25,6 +25,14 @@ final class PlantedBugTest {
         }
     }
 
+    /** Runs one seed with faults and layout changes. */
+    public static final class LayoutCheck implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            new Simulation(-1 - seed, null).runScenario();
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     @Execution(ExecutionMode.CONCURRENT)

@@ -32,7 +32,7 @@ record OutcomeCheck(History history, CheckReport report) {
             if (request instanceof Query query && !query.difference().isEmpty()) {
                 report.addViolation(Promise.P2, "wrong answer: " + query);
             }
-            if (!call.hasSucceeded() && !isExpectedError(request)) {
+            if (!call.hasSucceeded() && !isExpectedError(request) && !isConflictWithSwap(call)) {
                 if (isShortage(call)) {
                     report.addViolation(Promise.P7, "a team within its share lacked memory or space: " + request);
                 } else if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
@@ -67,6 +67,17 @@ record OutcomeCheck(History history, CheckReport report) {
         return (isNoisy && sqlState.startsWith("53"))
                 || (canConflict && sqlState.equals("40001"))
                 || (canExceedRunTime && sqlState.equals("57014"));
+    }
+
+    /** A layout change may fail a write that is open at its swap, but only after it has waited for 3 s. */
+    private boolean isConflictWithSwap(Call call) {
+        return call.sqlState().equals("40001")
+                && call.message().contains("change of the definition")
+                && history.listEvents(Query.class).stream()
+                        .filter(query -> query.name().equals("LAYOUT_CHANGE"))
+                        .map(Query::call)
+                        .anyMatch(change -> change.startMillis() + 3_000 <= call.endMillis()
+                                && call.startMillis() <= change.endMillis());
     }
 
     /** A full disk also causes SQLSTATE 53100, but with another message. */

@@ -2,6 +2,7 @@ package gangway.tests.faults.workload;
 
 import static gangway.tests.faults.workload.SqlSession.executeUpdate;
 
+import com.google.common.collect.PeekingIterator;
 import gangway.tests.faults.history.Call;
 import gangway.tests.faults.history.Event.LimitChange;
 import gangway.tests.faults.history.Event.Query;
@@ -31,6 +32,24 @@ final class AdministrationClients {
             new SchemaStep("TRUNCATE %1$s; INSERT INTO %1$s VALUES (7, 1)", "SELECT sum(id) FROM %1$s", 7),
             new SchemaStep(
                     "DROP TABLE %1$s", "SELECT count(*) FROM information_schema.columns WHERE table_name = '%1$s'", 0));
+
+    /** Each list has its own tables and its own client. */
+    static final List<List<String>> LAYOUT_CYCLES = List.of(
+            List.of(
+                    "entries SET (shards = 3)",
+                    "entries SET DISTRIBUTED BY (batch_id)",
+                    "entries SET DISTRIBUTED RANDOMLY",
+                    "entries SET DISTRIBUTED BY (row_index), SET (shards = 6)"),
+            List.of(
+                    "counters SET DISTRIBUTED REPLICATED",
+                    "replicated_entries SET DISTRIBUTED BY (row_index)",
+                    "counters SET DISTRIBUTED BY (id)",
+                    "replicated_entries SET DISTRIBUTED REPLICATED"),
+            List.of(
+                    "charges SET (shards = 7)",
+                    "shipments SET (shards = 7)",
+                    "charges SET (shards = 4)",
+                    "shipments SET (shards = 4)"));
 
     private final HistoryFile history;
     private final AtomicInteger nameCount = new AtomicInteger();
@@ -66,6 +85,15 @@ final class AdministrationClients {
             }
             session.close();
             verifyValue(session, "CHANGED_SCHEMA", step.querySql().formatted(name), step.expectedValue());
+        }
+    }
+
+    /** Sends the next change of {@code cycle}. It repeats a change that has failed, since that may still be running. */
+    void changeLayout(SqlSession session, PeekingIterator<String> cycle) {
+        Call call = sendStatement(session, "ALTER TABLE " + cycle.peek());
+        history.appendEvent(new Query(call, "LAYOUT_CHANGE", ""));
+        if (call.hasSucceeded()) {
+            cycle.next();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import gangway.benchmark.GeneratedTable;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.TableLoader;
@@ -94,6 +95,18 @@ public final class Workload implements AutoCloseable {
                 new Client("inbox_writer", anyCoordinator, 700, writes::writeBatchTwice),
                 new Client("admin", anyCoordinator, 500, transactions::rotateInbox),
                 new Client("reader", anyCoordinator, 100, transactions::compareReports)));
+    }
+
+    /** Adds clients that keep changing the layouts of written and of month-end tables. It precedes {@link #startClients}. */
+    public void addLayoutClients() {
+        for (List<String> actions : AdministrationClients.LAYOUT_CYCLES) {
+            PeekingIterator<String> cycle = Iterators.peekingIterator(Iterators.cycle(actions));
+            extraClients.add(new Client(
+                    "admin",
+                    endpoints::drawCoordinatorIndex,
+                    1000,
+                    session -> administration.changeLayout(session, cycle)));
+        }
     }
 
     /** Adds a team that exhausts the memory of coordinators and workers. It precedes {@link #startClients}. */
