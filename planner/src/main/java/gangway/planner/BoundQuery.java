@@ -52,6 +52,11 @@ public final class BoundQuery {
         plan = statement.bindPlan(bindings, layout, /* assumesColocation= */ true);
     }
 
+    /** Returns a hash that the statements of this process share if they differ only in their literals and parameter values. */
+    public int getShapeHash() {
+        return statement.getShapeHash();
+    }
+
     /** Returns the key columns of a {@code MERGE}, or null for another write. */
     public @Nullable List<Integer> findMergeKeyColumnIds() {
         var write = statement.getAnalysis().write();

@@ -19,6 +19,7 @@ final class CachedStatement {
     private final List<Expression> boundLiterals;
     private final RecordingResolver.Lookups lookups;
     private final PlanningPool pool;
+    private final int shapeHash;
     private final boolean callsCatalogFunction;
     private final Variants<PlanTemplate> colocatedTemplates = new Variants<>();
     private final Variants<PlanTemplate> fallbackTemplates = new Variants<>();
@@ -27,7 +28,9 @@ final class CachedStatement {
             AnalyzedStatement analysis,
             List<Expression> boundLiterals,
             RecordingResolver.Lookups lookups,
-            PlanningPool pool) {
+            PlanningPool pool,
+            int shapeHash) {
+        this.shapeHash = shapeHash;
         this.boundLiterals = boundLiterals;
         this.analysis = analysis;
         this.lookups = lookups;
@@ -37,6 +40,10 @@ final class CachedStatement {
                         QueryNodes.listNodes(analysis.tree()).stream()
                                 .flatMap(node -> QueryNodes.getExpressions(node).stream()))
                 .anyMatch(FunctionRegistry::readsCatalog);
+    }
+
+    int getShapeHash() {
+        return shapeHash;
     }
 
     boolean callsCatalogFunction() {

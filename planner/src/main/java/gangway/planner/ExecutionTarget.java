@@ -1,5 +1,6 @@
 package gangway.planner;
 
+import java.util.function.DoubleUnaryOperator;
 import gangway.plan.catalog.DataLayout;
 import gangway.planner.scheduling.StageScheduler;
 import java.util.Set;
@@ -13,30 +14,37 @@ import java.util.function.IntToDoubleFunction;
  * @param avoidedWorkers workers that get a task only for a shard that has no other readable replica
  * @param delayNanosByWorker how long a task currently waits on a worker: infinity if it is unreachable, or NaN if that is unknown
  * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
+ * @param workFactorByEstimate maps the cost model's estimate for the plan, in nanoseconds, to the factor that corrects it
  */
 public record ExecutionTarget(
         DataLayout layout,
         int threadLimit,
         Set<Integer> avoidedWorkers,
         IntToDoubleFunction delayNanosByWorker,
-        boolean allowsRemoteWriters) {
+        boolean allowsRemoteWriters,
+        DoubleUnaryOperator workFactorByEstimate) {
     public ExecutionTarget(
             DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, IntToDoubleFunction delayNanosByWorker) {
-        this(layout, threadLimit, avoidedWorkers, delayNanosByWorker, false);
+        this(layout, threadLimit, avoidedWorkers, delayNanosByWorker, false, _ -> 1);
     }
 
     public ExecutionTarget(DataLayout layout, int threadLimit) {
         this(layout, threadLimit, Set.of(), _ -> Double.NaN);
     }
 
-    StageScheduler createScheduler() {
+    public ExecutionTarget withWorkFactor(DoubleUnaryOperator newFactorByEstimate) {
+        return new ExecutionTarget(
+                layout, threadLimit, avoidedWorkers, delayNanosByWorker, allowsRemoteWriters, newFactorByEstimate);
+    }
 
+    StageScheduler createScheduler() {
         return new StageScheduler(
                 layout,
                 threadLimit,
                 avoidedWorkers,
                 delayNanosByWorker,
                 allowsRemoteWriters,
+                workFactorByEstimate,
                 ThreadLocalRandom.current());
     }
 }

@@ -137,6 +137,7 @@ public final class Planner implements AutoCloseable {
                 boundLiterals.isEmpty() ? analysis : analysis.bindLiterals(context),
                 boundLiterals,
                 resolver.getLookups(),
-                pool);
+                pool,
+                key.hashCode());
     }
 }

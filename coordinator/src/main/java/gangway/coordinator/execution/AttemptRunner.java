@@ -201,6 +201,9 @@ final class AttemptRunner implements Attempt.Listener {
             retainProfile(grant.ticketId(), result.reports());
         }
         QueryStatistics statistics = new QueryStatistics(attempt.getPlan(), attempt.getCatalog(), result.reports());
+        if (result.failure() == null && splits == null) {
+            statement.getPlans().recordCpuTime(statistics.getCpuNanos());
+        }
         PlanNode.TableWrite writeNode = attempt.getPlan().findWrite();
         WriteResult write = null;
         FailureCause failure = result.failure();

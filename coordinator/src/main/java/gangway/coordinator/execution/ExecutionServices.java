@@ -25,6 +25,7 @@ record ExecutionServices(
         RetainedResults retainedResults,
         ResultTransfer resultTransfer,
         QueryProfiles profiles,
+        CpuTimeHistory cpuTimes,
         SpoolSpace spoolSpace,
         NodeTimer timer,
         DetachedAnalyzer detachedAnalyzer,

@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.control.ticket.QueryRequest;
 import static java.util.Objects.requireNonNull;
 
 import gangway.control.catalog.Catalog;
@@ -36,17 +37,38 @@ final class PlanSelector {
     private final String team;
     private final WorkerHealth health;
     private final ControlPlane controlPlane;
+    private final CpuTimeHistory cpuTimes;
 
+    /** Null for work without SQL, such as {@code COPY} and compaction. */
+    private final CpuTimeHistory.@Nullable Shape shape;
+
+    private double uncorrectedCpuNanos;
     private @Nullable DistributedPlan plan;
     private @Nullable QueuedPlan queuedPlan;
     private int suspicionReplanCount;
     private boolean sharesThreads;
 
-    PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
+    PlanSelector(QuerySpecification.DistributedWork work, QueryRequest request, ExecutionServices services) {
         this.work = work;
-        this.team = team;
+        team = request.team();
         health = services.workers().getHealth();
         controlPlane = services.controlPlane();
+        cpuTimes = services.cpuTimes();
+        shape = work.planner() instanceof StatementPlanner(BoundQuery query)
+                ? CpuTimeHistory.Shape.create(controlPlane.getCatalog(), team, request.isPrivileged(), query.getShapeHash())
+                : null;
+    }
+
+    /** Records the CPU time of a run of the whole plan, for the estimates of later statements. */
+    void recordCpuTime(long cpuNanos) {
+        if (shape != null) {
+            cpuTimes.addSample(shape, uncorrectedCpuNanos, cpuNanos);
+        }
+    }
+
+    private double computeWorkFactor(double estimatedNanos) {
+        uncorrectedCpuNanos = estimatedNanos;
+        return shape == null ? 1 : cpuTimes.computeFactor(shape, estimatedNanos);
     }
 
     DistributedPlan createPlan(Catalog catalog) {
@@ -106,7 +128,8 @@ final class PlanSelector {
                         Math.min(maxThreadCount, work.maxThreadsPerWorker()),
                         avoidedWorkers,
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
-                        allowsRemoteWriters));
+                        allowsRemoteWriters,
+                        this::computeWorkFactor));
     }
 
     Demand getDemand(PlanConstraints constraints) {

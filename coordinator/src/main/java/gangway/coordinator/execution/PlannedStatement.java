@@ -185,7 +185,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
     private void setSpecification(QuerySpecification newSpecification) {
         specification = newSpecification;
         plans = newSpecification.work() instanceof QuerySpecification.DistributedWork work
-                ? new PlanSelector(work, newSpecification.request().team(), services)
+                ? new PlanSelector(work, newSpecification.request(), services)
                 : null;
     }
 

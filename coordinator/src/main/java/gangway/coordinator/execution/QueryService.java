@@ -91,6 +91,7 @@ public final class QueryService implements AutoCloseable {
                 retainedResults,
                 new ResultTransfer(endpoint, controlPlane, retainedResults, spoolSpace, config.credentials() == null),
                 profiles,
+                new CpuTimeHistory(),
                 spoolSpace,
                 timer,
                 (request, catalog) -> TeamCarriers.callForTeam(
@@ -134,6 +135,7 @@ public final class QueryService implements AutoCloseable {
             attempts.values().forEach(Attempt::onTick);
             services.retainedResults().dropExpiredResults();
             services.spoolSpace().updateDiskQuota();
+            services.cpuTimes().removeDroppedTeams(services.controlPlane().getCatalog());
         });
     }
 
@@ -147,6 +149,10 @@ public final class QueryService implements AutoCloseable {
 
     public TextEraser getEraser() {
         return eraser;
+    }
+
+    public CpuTimeHistory getCpuTimes() {
+        return services.cpuTimes();
     }
 
     public QueryProfiles getProfiles() {

@@ -101,13 +101,17 @@ public record QueryStatistics(
     }
 
     long getCpuMillis() {
+        return Math.round(getCpuNanos() / NANOS_PER_MILLI);
+    }
+
+    long getCpuNanos() {
         long cpuNanos = 0;
         for (QueryReport report : reports) {
             for (TaskReport task : report.tasks()) {
                 cpuNanos += task.cpuNanos();
             }
         }
-        return Math.round(cpuNanos / NANOS_PER_MILLI);
+        return cpuNanos;
     }
 
     /** Returns the longest CPU time of a task, or elapsed time of a task that sleeps. */

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.execution.CpuTimeHistory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -89,10 +90,13 @@ public final class ExplainStatement {
             int teamLimit = requireNonNull(catalog.teams().get(access.identity().team()))
                     .settings()
                     .threadLimit();
+            CpuTimeHistory cpuTimes = session.getServices().queries().getCpuTimes();
+            var shape = CpuTimeHistory.Shape.create(
+                    catalog, access.identity().team(), access.identity().isAdministrator(), invocation.bound().getShapeHash());
             plan = invocation
                     .bound()
                     .planDistributed(new ExecutionTarget(
-                            catalog, Math.min(teamLimit, session.getSettings().getMaxThreadsPerWorker())));
+                            catalog, Math.min(teamLimit, session.getSettings().getMaxThreadsPerWorker())).withWorkFactor(nanos -> cpuTimes.computeFactor(shape, nanos)));
         }
         return invocation.bound().explainPlan(plan, catalog, _ -> List.of());
     }

@@ -1,5 +1,6 @@
 package gangway.planner.scheduling;
 
+import java.util.function.DoubleUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageScheduler {
     private final DataLayout layout;
     private final int threadLimit;
+    private final DoubleUnaryOperator workFactorByEstimate;
 
     private final WorkerAssigner workerAssigner;
     private final ExchangeRouter exchangeRouter;
@@ -60,6 +62,7 @@ public final class StageScheduler {
      * @param avoidedWorkers workers that get a task only if no other worker can run it
      * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
      * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
+     * @param workFactorByEstimate maps the plan's estimated work to the factor that corrects it
      */
     public StageScheduler(
             DataLayout layout,
@@ -67,9 +70,11 @@ public final class StageScheduler {
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
             boolean allowsRemoteWriters,
+            DoubleUnaryOperator workFactorByEstimate,
             RandomGenerator random) {
         this.layout = layout;
         this.threadLimit = threadLimit;
+        this.workFactorByEstimate = workFactorByEstimate;
 
         WorkerGrid grid = new WorkerGrid(layout.getLiveWorkers(), avoidedWorkers);
         workerAssigner =
@@ -184,7 +189,9 @@ public final class StageScheduler {
             return null;
         }
         List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts, exchangeRouter);
-        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads();
+        double work = fusedDrafts.stream().mapToDouble(draft -> draft.work).sum();
+        double workFactor = workFactorByEstimate.applyAsDouble(work);
+        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads(workFactor);
         List<Stage> stages = new ArrayList<>();
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {
@@ -208,9 +215,7 @@ public final class StageScheduler {
                         List.copyOf(tablesById.values()),
                         skippedShards,
                         fusedDrafts.getLast().writtenShardsByWorker,
-                        (long) fusedDrafts.stream()
-                                .mapToDouble(draft -> draft.work)
-                                .sum()),
+                        (long) (workFactor * work)),
                 rowCounts);
     }
 }

@@ -19,6 +19,9 @@ final class ThreadAllocator {
      */
     private static final double MAX_BUFFERED_BYTES = 1 << 20;
 
+    /** A smaller error of the estimate leaves the vector as it is, so that it does not vary with the noise of measurements. */
+    private static final double MIN_THREAD_WORK_FACTOR = 4;
+
     private final List<StageDraft> stages;
     private final DataLayout layout;
     private final int threadLimit;
@@ -38,8 +41,12 @@ final class ThreadAllocator {
 
     record Allocation(List<Task> tasks, ResourceVector vector) {}
 
-    /** Sets the phase of each stage, and returns the tasks in order of stage id. */
-    Allocation allocateThreads() {
+    /** Sets the phase of each stage, and returns the tasks in order of stage id. Their work is multiplied by {@code workFactor}. */
+    Allocation allocateThreads(double workFactor) {
+        // A task keeps at least half of its threads, because its literals may be less selective than the measured ones.
+        double threadWorkFactor = workFactor <= 1 / MIN_THREAD_WORK_FACTOR
+                ? 1 / MIN_THREAD_WORK_FACTOR
+                : workFactor >= MIN_THREAD_WORK_FACTOR ? workFactor : 1;
         List<List<StageDraft>> phases = groupIntoPhases();
         for (int phase = 0; phase < phases.size(); phase++) {
             for (StageDraft stage : phases.get(phase)) {
@@ -56,9 +63,9 @@ final class ThreadAllocator {
                         stage.isSerial
                                 ? 1
                                 : Costs.chooseThreadCount(
-                                        workByTask[taskIndex], layout.getCoreCount(stage.workers[taskIndex])),
+                                        threadWorkFactor * workByTask[taskIndex], layout.getCoreCount(stage.workers[taskIndex])),
                         stage.scansByTask.get(taskIndex),
-                        (long) workByTask[taskIndex]));
+                        (long) (workFactor * workByTask[taskIndex])));
             }
         }
         PhasedTasks tasks =
