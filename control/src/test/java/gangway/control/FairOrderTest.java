@@ -81,6 +81,44 @@ final class FairOrderTest {
     }
 
     @Test
+    void keepsTheLastTenthOfTheQueueFromAUserWhoFloodsIt() {
+        coordinator.commitChange(new CatalogChange.AlterTeam(TEAM, new TeamOptions(null, null, null, 20, null, null)));
+        setPaused(true);
+
+        submitTickets("ana", NORMAL, 18);
+        submitTickets("ana", BATCH, 5);
+        assertThat(coordinator
+                        .getLast(CoordinatorEffect.QueryEnded.class)
+                        .error()
+                        .message())
+                .contains("user \"ana\" has 18 tickets");
+        submitTickets("ben", NORMAL, 3);
+        submitTicket("cem", NORMAL);
+        submitTicket("dan", NORMAL);
+
+        assertThat(listTickets(QUEUED).stream().skip(17))
+                .extracting(Ticket::userName)
+                .containsExactly("ana", "ben", "cem");
+    }
+
+    @Test
+    void keepsMemoryFromAUserWhoFloodsTheQueueWithLargeStatements() {
+        setPaused(true);
+        String sql = "x".repeat(1 << 20);
+
+        for (int index = 0; index < 70; index++) {
+            submitTicket(QueryRequest.createSessionless(TEAM, "ana", "", null, sql, false), SERIAL_DEMAND);
+        }
+        submitTicket(QueryRequest.createSessionless(TEAM, "ben", "", null, sql, false), SERIAL_DEMAND);
+
+        assertThat(listTickets(QUEUED))
+                .hasSizeBetween(55, 64)
+                .last()
+                .extracting(Ticket::userName)
+                .isEqualTo("ben");
+    }
+
+    @Test
     void keepsThePriorityOfATicketThatIsNotQueued() {
         long running = submitTicket("ana", NORMAL);
 

@@ -108,6 +108,7 @@ final class MonitoringReadsTest {
                 .toList();
 
         assertThat(readTickets(new ReadRequest.SearchTickets("b", TicketState.QUEUED, 2)))
+                .map(ticket -> ticket.withForecast(null))
                 .containsExactly(cluster.getTicket(ids.get(3)), cluster.getTicket(ids.get(4)));
         assertThat(readTickets(new ReadRequest.SearchTickets(null, TicketState.RUNNING, 9)))
                 .extracting(Ticket::ticketId)

@@ -1,10 +1,10 @@
 package gangway.planner;
 
-import java.util.function.DoubleUnaryOperator;
 import gangway.plan.catalog.DataLayout;
 import gangway.planner.scheduling.StageScheduler;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
 
 /**

@@ -23,6 +23,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,6 +83,22 @@ class SchedulingTest {
                 .hasSize(shardCount)
                 .doesNotHaveDuplicates();
         assertThat(plan.vector().runs()).hasSize(1);
+    }
+
+    @Test
+    void scalesEstimateByWorkFactorAndVectorOnlyByLargeOne() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges");
+        DoubleFunction<DistributedPlan> planWithFactor =
+                factor -> query.planDistributed(new ExecutionTarget(catalog, 48).withWorkFactor(_ -> factor));
+        DistributedPlan original = planWithFactor.apply(1);
+
+        assertThat(planWithFactor.apply(3).estimatedCpuNanos() / original.estimatedCpuNanos())
+                .isBetween(2L, 3L);
+        assertThat(planWithFactor.apply(3).vector().getMaxThreads())
+                .isEqualTo(original.vector().getMaxThreads());
+        assertThat(planWithFactor.apply(1000).vector().getMaxThreads())
+                .isGreaterThan(original.vector().getMaxThreads());
     }
 
     @ParameterizedTest

@@ -18,6 +18,10 @@ public final class AdmissionRequest {
     /** The {@code headSinceMillis} of a request that has not been a runnable head since it was queued. */
     static final long NOT_HEAD = Long.MAX_VALUE;
 
+    private static final long MIN_WORK_NANOS = 1_000_000;
+    private static final long MAX_WORK_NANOS = 30_000_000_000_000L;
+    private static final long UNBOUNDED_WORK_NANOS = 1_000_000_000;
+
     static final Comparator<AdmissionRequest> AGE_ORDER = Comparator.<AdmissionRequest>comparingLong(
                     request -> request.headSinceMillis)
             .thenComparingLong(request -> request.ticketId);
@@ -71,6 +75,9 @@ public final class AdmissionRequest {
 
     @Nullable
     Demand demand;
+
+    /** The work that forecasts count: the estimate, within limits that keep a team's sum from overflowing. 0 without a demand. */
+    long workNanos;
 
     boolean isLong;
     boolean isSized;
@@ -162,7 +169,7 @@ public final class AdmissionRequest {
     /** Replaces the demand of a queued request. Without one it keeps its position and age, but can't be admitted. */
     public void setDemand(@Nullable Demand newDemand) {
         checkState(isQueued, "ticket %s is not queued", ticketId);
-        team.requestsByCost.remove(this);
+        team.removeFromCostIndex(this);
         assignDemand(newDemand);
         isSized = false;
         minimalVector = null;
@@ -206,6 +213,10 @@ public final class AdmissionRequest {
         return true;
     }
 
+    boolean overtakesLongRequests() {
+        return !isLong && demand != null && team.allowsOvertaking();
+    }
+
     boolean canUseFloor() {
         return demand != null
                 && demand.allowsMinimalVector()
@@ -222,6 +233,13 @@ public final class AdmissionRequest {
 
     private void assignDemand(@Nullable Demand newDemand) {
         demand = newDemand;
+        if (newDemand == null) {
+            workNanos = 0;
+        } else {
+            workNanos = newDemand.estimatedCpuNanos() == Demand.UNBOUNDED_CPU_NANOS
+                    ? UNBOUNDED_WORK_NANOS
+                    : Math.clamp(newDemand.estimatedCpuNanos(), MIN_WORK_NANOS, MAX_WORK_NANOS);
+        }
         isLong = newDemand != null
                 && newDemand.estimatedCpuNanos()
                         > Demand.computeMaxShortCpuNanos(newDemand.vector().getWorkerCount());

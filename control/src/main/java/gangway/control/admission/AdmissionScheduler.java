@@ -255,6 +255,12 @@ public final class AdmissionScheduler {
                 : team.fairQueue.hasRequests(new FairQueue.QueueName(userName, priority));
     }
 
+    /** Returns the number of the user's queued requests if the team has the fair order, and otherwise 0. */
+    public int countFairRequests(String teamName, String userName) {
+        FairQueue queue = getTeam(teamName).fairQueue;
+        return queue == null ? 0 : queue.countRequests(userName);
+    }
+
     public ReadResult.TeamStatus getTeamStatus(String teamName) {
         TeamQueue team = getTeam(teamName);
         return new ReadResult.TeamStatus(team.definition, team.requestsBySequence.size(), team.grantCount);
@@ -426,7 +432,11 @@ public final class AdmissionScheduler {
         ledger.setEarmark(holder);
     }
 
-    private TeamQueue getTeam(String teamName) {
+    Collection<TeamQueue> listTeams() {
+        return teamsByName.values();
+    }
+
+    TeamQueue getTeam(String teamName) {
         return requireNonNull(teamsByName.get(teamName), teamName);
     }
 }

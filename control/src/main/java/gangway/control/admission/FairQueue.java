@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -147,6 +148,15 @@ public final class FairQueue {
         return queue != null && !queue.requests.isEmpty();
     }
 
+    int countRequests(String userName) {
+        int requestCount = 0;
+        for (Priority priority : Priority.values()) {
+            UserQueue queue = queuesByName.get(new QueueName(userName, priority));
+            requestCount += queue == null ? 0 : queue.requests.size();
+        }
+        return requestCount;
+    }
+
     /** Returns the first short requests, by the order of their queues. */
     List<AdmissionRequest> listShortCandidates() {
         if (shortCandidates == null) {
@@ -188,9 +198,9 @@ public final class FairQueue {
         return position;
     }
 
-    /** Returns the positions if the head were followed by each priority's queues in round-robin order. */
+    /** Returns the positions, in ascending order, if the head were followed by each priority's queues in round-robin order. */
     Map<AdmissionRequest, Integer> computePositions() {
-        Map<AdmissionRequest, Integer> positions = new HashMap<>(Map.of(requireNonNull(team.head), 1));
+        Map<AdmissionRequest, Integer> positions = new LinkedHashMap<>(Map.of(requireNonNull(team.head), 1));
         for (Priority priority : Priority.values()) {
             Queue<Iterator<AdmissionRequest>> round = new ArrayDeque<>();
             for (UserQueue queue : Iterables.filter(waitingQueues, other -> other.name.priority() == priority)) {

@@ -44,6 +44,13 @@ final class TeamQueue {
     @Nullable
     AdmissionRequest head;
 
+    /** The sums of {@link AdmissionRequest#workNanos}, for forecasts. */
+    long queuedWorkNanos;
+
+    long queuedShortWorkNanos;
+    long grantedWorkNanos;
+    final TeamPace pace = new TeamPace();
+
     Team definition;
     long lastSequence;
     int grantCount;
@@ -142,12 +149,23 @@ final class TeamQueue {
     }
 
     void indexByCost(AdmissionRequest request) {
-        if (request.isQueued && request.demand != null) {
-            requestsByCost.add(request);
+        if (request.isQueued && request.demand != null && requestsByCost.add(request)) {
+            addQueuedWork(request, request.workNanos);
         }
         if (request.isQueued && fairQueue != null) {
             fairQueue.updateShortRequests(request);
         }
+    }
+
+    void removeFromCostIndex(AdmissionRequest request) {
+        if (requestsByCost.remove(request)) {
+            addQueuedWork(request, -request.workNanos);
+        }
+    }
+
+    private void addQueuedWork(AdmissionRequest request, long workNanos) {
+        queuedWorkNanos += workNanos;
+        queuedShortWorkNanos += request.isLong ? 0 : workNanos;
     }
 
     /** Returns the queued request with the lowest sequence, or null. */
@@ -179,7 +197,7 @@ final class TeamQueue {
 
     void removeRequest(AdmissionRequest request) {
         requestsBySequence.remove(request.sequence);
-        requestsByCost.remove(request);
+        removeFromCostIndex(request);
         if (fairQueue != null) {
             fairQueue.removeRequest(request);
         }
@@ -214,6 +232,7 @@ final class TeamQueue {
     void reserveThreads(AdmissionRequest request) {
         updateThreads(request, ThreadCounts::add);
         grantCount++;
+        grantedWorkNanos += request.workNanos;
         if (fairQueue != null) {
             fairQueue.addGrant(request);
             updateHead();
@@ -223,6 +242,8 @@ final class TeamQueue {
     void releaseThreads(AdmissionRequest request) {
         updateThreads(request, ThreadCounts::subtract);
         grantCount--;
+        grantedWorkNanos -= request.workNanos;
+        pace.recordRelease(request.workNanos);
         if (fairQueue != null) {
             fairQueue.removeGrant(request);
             updateHead();

@@ -17,6 +17,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.Demand;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -349,7 +350,8 @@ public final class CoordinatorController {
             case Event.TicketAccepted(long queryId, long ticketId) -> queries.onAccepted(queryId, ticketId);
             case Event.TicketJoined(long queryId, long ticketId) -> queries.onJoined(queryId, ticketId);
             case Event.TicketRefused(long queryId, SqlError error) -> queries.onRefused(queryId, error);
-            case Event.TicketQueued(long ticketId, QueueStatus status) -> queries.onQueued(ticketId, status);
+            case Event.TicketQueued(long ticketId, QueueStatus status, Forecast forecast) ->
+                queries.onQueued(ticketId, status, forecast);
             case Event.TicketGranted(Grant grant) -> {
                 recentGrants.add(grant);
                 queries.onGranted(grant, catalog);

@@ -9,6 +9,7 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -53,7 +54,11 @@ public sealed interface CoordinatorEffect {
     record TicketJoined(long queryId, long ticketId) implements CoordinatorEffect {}
 
     /** The ticket has to wait. The host sends the client a notice. */
-    record TicketQueued(long queryId, long ticketId, QueueStatus status) implements CoordinatorEffect {}
+    record TicketQueued(
+            long queryId,
+            long ticketId,
+            QueueStatus status,
+            @Nullable Forecast forecast) implements CoordinatorEffect {}
 
     /** The host runs {@code request} as a new detached query. {@link PlanRequired} follows at once. */
     record TicketAdopted(long queryId, long ticketId, QueryRequest request) implements CoordinatorEffect {}

@@ -15,6 +15,7 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.Timeouts;
 import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -185,9 +186,10 @@ final class QueryTracker {
         effects.accept(new CoordinatorEffect.PlanRequired(queryId));
     }
 
-    void onQueued(long ticketId, QueueStatus status) {
+    void onQueued(long ticketId, QueueStatus status, @Nullable Forecast forecast) {
         applyToOwned(
-                ticketId, query -> effects.accept(new CoordinatorEffect.TicketQueued(query.queryId, ticketId, status)));
+                ticketId,
+                query -> effects.accept(new CoordinatorEffect.TicketQueued(query.queryId, ticketId, status, forecast)));
     }
 
     void onPlanRequired(long ticketId) {

@@ -123,7 +123,9 @@ final class CoordinatorMonitor {
                     coordinator.getCoordinatorId(),
                     coordinator.getAppliedCommandNumber(),
                     firstEventNumber,
-                    events);
+                    events.stream()
+                            .map(event -> context.forecasts.addForecast(context.state, event))
+                            .toList());
             context.messages.add(new OutboundMessage.ToCoordinator(identity.address(), batch));
         } while (progress.sentEventNumber < coordinator.getLastEventNumber());
     }

@@ -12,6 +12,7 @@ final class ManagerContext {
 
     final Consumer<String> warnings;
     final PlacementIndex placementIndex = new PlacementIndex();
+    final ForecastService forecasts = new ForecastService();
     final FileChecks fileChecks = new FileChecks();
     final SilenceClock silenceClock = new SilenceClock();
     final ProposalQueue proposals = new ProposalQueue();

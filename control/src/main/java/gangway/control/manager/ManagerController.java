@@ -158,6 +158,7 @@ public final class ManagerController {
             workerMonitor.checkWorkers(timeMillis);
             catalogServer.removeIdleTransfers(timeMillis);
             updateHealth(nowMillis);
+            context.forecasts.onTick(context.state, nowMillis);
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()
@@ -255,7 +256,7 @@ public final class ManagerController {
 
     private Supplier<ReadResult> prepareRead(ReadRequest request) {
         if (!(request instanceof ReadRequest.ListUncheckedWorkers)) {
-            return context.state.prepareRead(request);
+            return context.forecasts.prepareRead(context.state, request);
         }
         ReadResult result = context.fileChecks.createReadResult(context.state.getCatalog());
         return () -> result;

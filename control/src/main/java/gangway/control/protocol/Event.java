@@ -2,6 +2,7 @@ package gangway.control.protocol;
 
 import gangway.columnar.SqlError;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -26,8 +27,9 @@ public sealed interface Event {
 
     record TicketRefused(long queryId, SqlError error) implements Event {}
 
-    /** The ticket was not admitted in the log entry that created it. */
-    record TicketQueued(long ticketId, QueueStatus status) implements Event {}
+    /** The ticket was not admitted in the log entry that created it. {@code forecast} is null until the leader sends the event. */
+    record TicketQueued(
+            long ticketId, QueueStatus status, @Nullable Forecast forecast) implements Event {}
 
     record TicketGranted(Grant grant) implements Event {}
 

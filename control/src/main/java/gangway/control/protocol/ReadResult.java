@@ -62,13 +62,19 @@ public sealed interface ReadResult {
      * @param reservedThreads the sum over all workers
      * @param headSubmittedAtMillis the submission time of the first queued ticket, or 0 if the queue is empty
      * @param longestWaitMillis the age of that ticket by the leader's clock
+     * @param emptyQueueMillis the expected time until all queued tickets have started, or null
      */
     record TeamActivity(
             TeamStatus status,
             long reservedThreads,
             long headSubmittedAtMillis,
             long longestWaitMillis,
-            TeamUsage usage) {
+            TeamUsage usage,
+            @Nullable Long emptyQueueMillis) {
+        public TeamActivity withEmptyQueueMillis(@Nullable Long millis) {
+            return new TeamActivity(status, reservedThreads, headSubmittedAtMillis, longestWaitMillis, usage, millis);
+        }
+
         public String getName() {
             return status.team().name();
         }

@@ -2,6 +2,7 @@ package gangway.control.state;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
+import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -185,6 +186,17 @@ public final class ClusterStateMachine {
         return getCatalog().teams().containsKey(request.team())
                 && scheduler.hasQueuedRequests(
                         request.team(), request.userName(), PriorityRules.selectPriority(getCatalog(), request));
+    }
+
+    /** Returns the scheduler for forecasts, which must not change its replicated fields. */
+    public AdmissionScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Returns the request of an unfinished ticket, or null. */
+    public @Nullable AdmissionRequest findAdmissionRequest(long ticketId) {
+        LiveTicket ticket = tickets.findTicket(ticketId);
+        return ticket == null ? null : ticket.admission;
     }
 
     public int getGrantCount() {

@@ -193,7 +193,8 @@ public final class LiveTicket {
                 runTime,
                 request.userId(),
                 admission.getPriority(),
-                waitMillis);
+                waitMillis,
+                null);
     }
 
     static SqlError truncateError(SqlError error) {

@@ -126,7 +126,8 @@ record StateReader(
                 scheduler.getReservedThreads(team),
                 oldest == null ? 0 : tickets.getTicket(oldest).submittedAtMillis,
                 oldest == null ? 0 : tickets.computeWaitMillis(tickets.getTicket(oldest)),
-                tickets.usage.getUsage(team));
+                tickets.usage.getUsage(team),
+                null);
     }
 
     private ReadResult listLatestBoots() {

@@ -30,6 +30,14 @@ final class TicketErrors {
                 .withHint("Retry later, or increase max_queued_count with ALTER TEAM.");
     }
 
+    static SqlError createQueueReserved(Team team, String userName, int userQueuedCount, QueueReserve reserve) {
+        return new SqlError(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "the queue of team \"%s\" is nearly full, and user \"%s\" has %s tickets in it: the rest is kept for users with fewer than %s"
+                                .formatted(team.name(), userName, userQueuedCount, reserve.ticketCountPerUser()))
+                .withHint("Retry later, send shorter statements, or increase max_queued_count with ALTER TEAM.");
+    }
+
     static SqlError createMemoryFull(Team team) {
         return new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,

@@ -39,9 +39,9 @@ final class TicketMemory {
                 .sum();
     }
 
-    /** Returns whether the request's team would hold no more than stays free, so that one team can't exclude others. */
-    boolean canAddRequest(QueryRequest request) {
-        long addedBytes = countBytes(request);
+    /** Returns whether the request's team would hold no more than stays free, so that one team can't exclude others, even with {@code spareBytes} more. */
+    boolean canAddRequest(QueryRequest request, long spareBytes) {
+        long addedBytes = countBytes(request) + spareBytes;
         return bytesByTeam.getOrDefault(request.team(), 0L) + addedBytes <= MAX_BYTES - totalBytes - addedBytes;
     }
 

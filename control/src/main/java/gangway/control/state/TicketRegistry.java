@@ -255,7 +255,7 @@ public final class TicketRegistry {
             if (ticket != null && ticket.admission.isQueued()) {
                 coordinators.sendEvent(
                         ticket.ownerId,
-                        new Event.TicketQueued(ticket.getTicketId(), explainer.explainRequest(ticket.admission)));
+                        new Event.TicketQueued(ticket.getTicketId(), explainer.explainRequest(ticket.admission), null));
             }
         }
         newTicketIds.clear();
@@ -294,11 +294,18 @@ public final class TicketRegistry {
         if (team == null) {
             return TicketErrors.createUnknownTeam(request.team());
         }
-        if (scheduler.getTeamStatus(team.name()).queuedCount()
-                >= team.settings().maxQueuedCount()) {
+        int queuedCount = scheduler.getTeamStatus(team.name()).queuedCount();
+        if (queuedCount >= team.settings().maxQueuedCount()) {
             return TicketErrors.createQueueFull(team);
         }
-        if (!(context.ruleVersion > 0 ? memory : memoryOfRuleVersionZero).canAddRequest(request)) {
+        QueueReserve reserve = QueueReserve.fromSettings(team.settings());
+        int userQueuedCount = scheduler.countFairRequests(team.name(), request.userName());
+        if (userQueuedCount >= reserve.ticketCountPerUser()
+                && (queuedCount >= team.settings().maxQueuedCount() - reserve.ticketCount()
+                        || !memory.canAddRequest(request, QueueReserve.BYTE_COUNT))) {
+            return TicketErrors.createQueueReserved(team, request.userName(), userQueuedCount, reserve);
+        }
+        if (!(context.ruleVersion > 0 ? memory : memoryOfRuleVersionZero).canAddRequest(request, 0)) {
             return TicketErrors.createMemoryFull(team);
         }
         return PriorityRules.findRefusal(catalog, request.userName(), team.name(), priority);

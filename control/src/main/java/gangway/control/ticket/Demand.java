@@ -8,9 +8,12 @@ import gangway.plan.ResourceVector;
  * @param vector the preferred vector, which a ticket gets while its team has little else to run
  * @param minThreadCount the lowest cap on the threads per worker, which a ticket gets while its team has much to run
  * @param allowsMinimalVector whether the plan is short enough to run on one thread per worker
- * @param estimatedCpuNanos the CPU time on all workers, or 0 if it is unknown
+ * @param estimatedCpuNanos the CPU time on all workers, 0 if it is unknown, or {@link #UNBOUNDED_CPU_NANOS}
  */
 public record Demand(ResourceVector vector, int minThreadCount, boolean allowsMinimalVector, long estimatedCpuNanos) {
+    /** The estimate of a statement that reads a stream of unknown length from its client. */
+    public static final long UNBOUNDED_CPU_NANOS = Long.MAX_VALUE;
+
     private static final long SHORT_CPU_NANOS = 20_000_000;
     private static final long SHORT_CPU_NANOS_PER_WORKER = 1_000_000;
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param userId the {@code User.id} of the submitter; 0 if the release that finished the ticket did not keep it
  * @param priority null up to release 0.5.0, which stands for {@code NORMAL}
  * @param waitMillis the time in the queue until the ticket last left it; 0 up to release 0.5.0
+ * @param forecast present only in a manager's reply about a ticket that is queued or holds a grant
  */
 public record Ticket(
         long ticketId,
@@ -51,7 +52,8 @@ public record Ticket(
         RunTime runTime,
         long userId,
         Priority priority,
-        long waitMillis) {
+        long waitMillis,
+        @Nullable Forecast forecast) {
 
     /** Stands for a text that has been erased. It is not valid SQL. */
     public static final String ERASED_TEXT = "<erased>";
@@ -68,13 +70,49 @@ public record Ticket(
         return Math.max(waitMillis, (admittedAtMillis == 0 ? finishedAtMillis : admittedAtMillis) - submittedAtMillis);
     }
 
+    /** Returns the expected time of a queued ticket's next grant, or 0. */
+    public long computeExpectedStartMillis(long nowMillis) {
+        return forecast == null || state != TicketState.QUEUED ? 0 : nowMillis + forecast.waitMillis();
+    }
+
+    /** Returns the time at which the current or next grant is expected to end, or 0. */
+    public long computeExpectedFinishMillis(long nowMillis) {
+        if (forecast == null || forecast.runMillis() == Forecast.UNKNOWN) {
+            return 0;
+        }
+        return nowMillis
+                + forecast.waitMillis()
+                + Math.round(Forecast.computeRemainingMillis(
+                        (double) forecast.runMillis(), (double) computeGrantAgeMillis(nowMillis)));
+    }
+
+    /** Returns the elapsed part of the current grant's expected duration, or null if that is unknown or the ticket has not succeeded. */
+    public @Nullable Double computeProgress(long nowMillis) {
+        if (state == TicketState.QUEUED) {
+            return 0.0;
+        }
+        if (state == TicketState.SUCCEEDED || (state == TicketState.RUNNING && runTime.grantedAtMillis() == 0)) {
+            return 1.0;
+        }
+        long finishMillis = computeExpectedFinishMillis(nowMillis);
+        long ageMillis = computeGrantAgeMillis(nowMillis);
+        return finishMillis == 0
+                ? null
+                : Math.floor(100.0 * (double) ageMillis / (double) (ageMillis + Math.max(1, finishMillis - nowMillis)))
+                        / 100;
+    }
+
+    private long computeGrantAgeMillis(long nowMillis) {
+        return runTime.getTotalMillis(nowMillis) - runTime.endedMillis();
+    }
+
     public boolean isErased() {
         return sql.equals(ERASED_TEXT);
     }
 
     /** Returns the ticket without its SQL, and with only the SQLSTATE of its error. */
     public Ticket eraseTexts() {
-        return copyTicket(ERASED_TEXT, cpuMillis, isPrivileged, error == null ? null : eraseError(error));
+        return copyTicket(ERASED_TEXT, cpuMillis, isPrivileged, error == null ? null : eraseError(error), forecast);
     }
 
     public static SqlError eraseError(SqlError original) {
@@ -82,18 +120,27 @@ public record Ticket(
     }
 
     public Ticket withCpuMillis(long newCpuMillis) {
-        return copyTicket(sql, newCpuMillis, isPrivileged, error);
+        return copyTicket(sql, newCpuMillis, isPrivileged, error, forecast);
     }
 
     public Ticket toPrivileged() {
-        return copyTicket(sql, cpuMillis, true, error);
+        return copyTicket(sql, cpuMillis, true, error, forecast);
     }
 
     public Ticket withError(SqlError newError) {
-        return copyTicket(sql, cpuMillis, isPrivileged, newError);
+        return copyTicket(sql, cpuMillis, isPrivileged, newError, forecast);
     }
 
-    private Ticket copyTicket(String newSql, long newCpuMillis, boolean newIsPrivileged, @Nullable SqlError newError) {
+    public Ticket withForecast(@Nullable Forecast newForecast) {
+        return copyTicket(sql, cpuMillis, isPrivileged, error, newForecast);
+    }
+
+    private Ticket copyTicket(
+            String newSql,
+            long newCpuMillis,
+            boolean newIsPrivileged,
+            @Nullable SqlError newError,
+            @Nullable Forecast newForecast) {
         return new Ticket(
                 ticketId,
                 team,
@@ -121,6 +168,7 @@ public record Ticket(
                 runTime,
                 userId,
                 priority,
-                waitMillis);
+                waitMillis,
+                newForecast);
     }
 }

@@ -165,7 +165,8 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 (flags & HAS_RUN_TIME) == 0 ? RunTime.ZERO : new RunTime(fields.getLong(), 0),
                 (flags & HAS_USER_ID) == 0 ? 0 : fields.getLong(),
                 (flags & HAS_PRIORITY_AND_WAIT) == 0 ? Priority.NORMAL : Priority.valueOf(readString(fields)),
-                (flags & HAS_PRIORITY_AND_WAIT) == 0 ? 0 : fields.getLong());
+                (flags & HAS_PRIORITY_AND_WAIT) == 0 ? 0 : fields.getLong(),
+                null);
     }
 
     private static @Nullable SqlError readError(ByteBuffer fields, @Nullable ByteBuffer texts) {

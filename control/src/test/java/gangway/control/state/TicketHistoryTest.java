@@ -101,6 +101,7 @@ class TicketHistoryTest {
                 new RunTime(13, 0),
                 14,
                 hasFailed ? Priority.BATCH : Priority.URGENT,
-                15);
+                15,
+                null);
     }
 }

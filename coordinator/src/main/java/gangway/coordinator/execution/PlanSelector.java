@@ -1,12 +1,12 @@
 package gangway.coordinator.execution;
 
-import gangway.control.ticket.QueryRequest;
 import static java.util.Objects.requireNonNull;
 
 import gangway.control.catalog.Catalog;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.PlanConstraints;
 import gangway.control.ticket.Demand;
+import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.node.NodeTimer;
 import gangway.plan.DistributedPlan;
@@ -33,6 +33,9 @@ final class PlanSelector {
     /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
     private static final long MAX_MINIMAL_CPU_NANOS = 1_000_000_000;
 
+    /** Only the row count that the planner assumes for a {@code COPY} stream gives a greater estimate. */
+    private static final long MAX_BUFFERED_INPUT_CPU_NANOS = 1_000_000_000_000L;
+
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerHealth health;
@@ -55,13 +58,15 @@ final class PlanSelector {
         controlPlane = services.controlPlane();
         cpuTimes = services.cpuTimes();
         shape = work.planner() instanceof StatementPlanner(BoundQuery query)
-                ? CpuTimeHistory.Shape.create(controlPlane.getCatalog(), team, request.isPrivileged(), query.getShapeHash())
+                ? CpuTimeHistory.Shape.create(
+                        controlPlane.getCatalog(), team, request.isPrivileged(), query.getShapeHash())
                 : null;
     }
 
     /** Records the CPU time of a run of the whole plan, for the estimates of later statements. */
     void recordCpuTime(long cpuNanos) {
-        if (shape != null) {
+        // The CPU time of a plan that sleeps says nothing about how long it holds its threads.
+        if (shape != null && requireNonNull(plan).stages().stream().noneMatch(Stage::isSleeping)) {
             cpuTimes.addSample(shape, uncorrectedCpuNanos, cpuNanos);
         }
     }
@@ -139,7 +144,12 @@ final class PlanSelector {
                 && cpuNanos > 0
                 && cpuNanos <= MAX_MINIMAL_CPU_NANOS * current.vector().getWorkerCount()
                 && current.stages().stream().noneMatch(Stage::isSleeping);
-        return new Demand(current.vector(), isSmall ? 1 : PlanResizer.countMinThreads(current), isSmall, cpuNanos);
+        boolean isUnbounded = work.input() != null && cpuNanos > MAX_BUFFERED_INPUT_CPU_NANOS;
+        return new Demand(
+                current.vector(),
+                isSmall ? 1 : PlanResizer.countMinThreads(current),
+                isSmall,
+                isUnbounded ? Demand.UNBOUNDED_CPU_NANOS : cpuNanos);
     }
 
     /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */

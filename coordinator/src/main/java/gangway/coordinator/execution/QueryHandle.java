@@ -7,6 +7,7 @@ import gangway.columnar.BatchDecoder;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.QueueStatus;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
@@ -30,7 +31,30 @@ public final class QueryHandle implements AutoCloseable {
             new SqlError(SqlState.QUERY_CANCELED, "the client no longer waits for the statement");
 
     /** The reason for which a ticket has to wait. */
-    public record QueueNotice(long ticketId, QueueStatus status) {}
+    public record QueueNotice(
+            long ticketId, QueueStatus status, @Nullable Forecast forecast) {
+        public String formatMessage() {
+            StringBuilder message = new StringBuilder("ticket " + ticketId + " is queued at position "
+                    + status.position() + ": " + status.blockedReason());
+            if (status.blockedByTicketId() != 0) {
+                message.append(" (blocked by ticket ")
+                        .append(status.blockedByTicketId())
+                        .append(')');
+            }
+            if (forecast != null) {
+                message.append("; expected to start in ").append(formatSeconds(forecast.waitMillis()));
+                if (forecast.runMillis() != Forecast.UNKNOWN) {
+                    message.append(" and to finish in ")
+                            .append(formatSeconds(forecast.waitMillis() + forecast.runMillis()));
+                }
+            }
+            return message.toString();
+        }
+
+        private static String formatSeconds(long millis) {
+            return Math.ceilDiv(Math.max(1, millis), 1000) + " s";
+        }
+    }
 
     private final ControlPlane controlPlane;
 

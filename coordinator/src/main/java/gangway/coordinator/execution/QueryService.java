@@ -15,6 +15,7 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
 import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.Demand;
+import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -293,10 +294,11 @@ public final class QueryService implements AutoCloseable {
         switch (effect) {
             case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) ->
                 routeToQuery(queryId, query -> query.onAccepted(ticketId));
-            case CoordinatorEffect.TicketQueued(long queryId, long ticketId, QueueStatus status) ->
+            case CoordinatorEffect.TicketQueued(long queryId, long ticketId, QueueStatus status, Forecast forecast) ->
                 routeToQuery(
                         queryId,
-                        query -> query.getHandle().publishNotice(new QueryHandle.QueueNotice(ticketId, status)));
+                        query -> query.getHandle()
+                                .publishNotice(new QueryHandle.QueueNotice(ticketId, status, forecast)));
             case CoordinatorEffect.TicketJoined(long queryId, long ticketId) ->
                 routeToQuery(queryId, query -> query.onJoined(ticketId));
             case CoordinatorEffect.PlanRequired(long queryId) -> routeToQuery(queryId, QueryExecution::onPlanRequired);

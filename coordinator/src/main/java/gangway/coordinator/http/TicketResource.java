@@ -195,6 +195,7 @@ final class TicketResource {
                     fields.put(
                             field.name(),
                             Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+                case Double fraction -> fields.put(field.name(), fraction);
                 case Number number -> fields.put(field.name(), number.longValue());
                 case Object text -> fields.put(field.name(), text.toString());
             }

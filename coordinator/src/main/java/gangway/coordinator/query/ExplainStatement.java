@@ -1,6 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.execution.CpuTimeHistory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -9,6 +8,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.execution.CpuTimeHistory;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QueryStatistics;
 import gangway.coordinator.security.AccessControl;
@@ -92,11 +92,16 @@ public final class ExplainStatement {
                     .threadLimit();
             CpuTimeHistory cpuTimes = session.getServices().queries().getCpuTimes();
             var shape = CpuTimeHistory.Shape.create(
-                    catalog, access.identity().team(), access.identity().isAdministrator(), invocation.bound().getShapeHash());
+                    catalog,
+                    access.identity().team(),
+                    access.identity().isAdministrator(),
+                    invocation.bound().getShapeHash());
             plan = invocation
                     .bound()
                     .planDistributed(new ExecutionTarget(
-                            catalog, Math.min(teamLimit, session.getSettings().getMaxThreadsPerWorker())).withWorkFactor(nanos -> cpuTimes.computeFactor(shape, nanos)));
+                                    catalog,
+                                    Math.min(teamLimit, session.getSettings().getMaxThreadsPerWorker()))
+                            .withWorkFactor(nanos -> cpuTimes.computeFactor(shape, nanos)));
         }
         return invocation.bound().explainPlan(plan, catalog, _ -> List.of());
     }

@@ -13,7 +13,6 @@ import gangway.columnar.SqlState;
 import gangway.columnar.Values;
 import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
-import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.InputBuffer;
@@ -271,9 +270,6 @@ final class TicketClient {
     }
 
     private void sendQueueNotice(QueryHandle.QueueNotice notice) {
-        QueueStatus status = notice.status();
-        session.sendNotice("ticket " + notice.ticketId() + " is queued at position " + status.position() + ": "
-                + status.blockedReason()
-                + (status.blockedByTicketId() == 0 ? "" : " (blocked by ticket " + status.blockedByTicketId() + ")"));
+        session.sendNotice(notice.formatMessage());
     }
 }

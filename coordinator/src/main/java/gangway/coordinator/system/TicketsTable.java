@@ -77,7 +77,16 @@ public final class TicketsTable {
                 .withColumn(
                         "wait_ms", DataType.BIGINT, ticket -> ticket.computeTotalWaitMillis(System.currentTimeMillis()))
                 .withColumn(
-                        "priority", DataType.TEXT, ticket -> ticket.priority().getSqlName());
+                        "priority", DataType.TEXT, ticket -> ticket.priority().getSqlName())
+                .withColumn(
+                        "expected_start_at",
+                        DataType.TIMESTAMPTZ,
+                        ticket -> convertToTimestamp(ticket.computeExpectedStartMillis(System.currentTimeMillis())))
+                .withColumn(
+                        "expected_finish_at",
+                        DataType.TIMESTAMPTZ,
+                        ticket -> convertToTimestamp(ticket.computeExpectedFinishMillis(System.currentTimeMillis())))
+                .withColumn("progress", DataType.DOUBLE, ticket -> ticket.computeProgress(System.currentTimeMillis()));
     }
 
     public static String formatState(TicketState state) {

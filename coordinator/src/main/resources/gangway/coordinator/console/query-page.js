@@ -17,7 +17,7 @@ import {
 import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 import { HeatMap } from "./heat-map.js";
-import { formatRunTime, formatWait } from "./ticket-card.js";
+import { createForecast, formatRunTime, formatWait } from "./ticket-card.js";
 
 /**
  * @param {Awaited<ReturnType<typeof fetchTicket>>} ticket
@@ -30,6 +30,7 @@ function createSummary(ticket, team) {
     ticket.cpu_ms,
     sumBy(ticket.profile?.stages ?? [], (stage) => stage.cpuNanos / 1e6),
   );
+  const forecast = createForecast(ticket);
   return [
     createDiv(
       "heading",
@@ -40,7 +41,7 @@ function createSummary(ticket, team) {
         "Team ",
         createTeamLink(ticket.team),
         ` · user ${ticket.user_name}`,
-        ticket.priority !== "normal" && ` · priority ${ticket.priority}`,
+        (ticket.priority !== "normal" || team?.settings.queueOrder === "FAIR") && ` · priority ${ticket.priority}`,
         ticket.application_name && ` · ${ticket.application_name}`,
       ),
       ...createPriorityButtons(ticket, team),
@@ -85,6 +86,7 @@ function createSummary(ticket, team) {
         cpuMillis > 0 || ticket.state === "succeeded" ? formatDuration(cpuMillis) : "–",
         "as reported by the workers",
       ),
+      forecast && createDiv("card statistic", createSpan("muted", "Expected"), forecast),
     ),
     createCard("Statement", [], createElement("pre", { className: "statement" }, ticket.sql)),
   ];

@@ -24,6 +24,10 @@ import { createThreadCard } from "./thread-card.js";
 export const getLongestWaitMillis = (team, nowMillis) =>
   team.headSubmittedAtMillis === 0 ? 0 : nowMillis - team.headSubmittedAtMillis;
 
+/** @type {(team: TeamActivity) => string | null} */
+const formatEmptyQueueTime = ({ emptyQueueMillis }) =>
+  emptyQueueMillis === null ? null : `about ${formatDuration(Math.max(1000, emptyQueueMillis))}`;
+
 /** @type {(usage: TeamUsage) => string} */
 const formatMeanWait = (usage) => formatDuration(usage.waitMillis / Math.max(1, sumBy(usage.waitBucketCounts, Number)));
 
@@ -54,6 +58,7 @@ export function createQueueTable(teams, heads, nowMillis, identity) {
         "Longest wait",
         (team) => team.status.queuedCount > 0 && formatDuration(getLongestWaitMillis(team, nowMillis)),
       ),
+      createNumberColumn("Queue empty in", formatEmptyQueueTime),
       {
         title: "First in the queue",
         className: "wide",
@@ -174,6 +179,7 @@ export function createTeamPage(identity, name) {
           formatDuration(getLongestWaitMillis(activity, cluster.timeMillis)),
           `all-time mean ${formatMeanWait(usage)}`,
         ),
+        createStatistic("Queue empty in", formatEmptyQueueTime(activity) ?? "–", "without further submissions"),
         createStatistic(
           "Succeeded",
           formatCount(usage.succeededCount),

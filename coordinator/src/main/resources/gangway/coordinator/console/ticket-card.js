@@ -1,12 +1,13 @@
 // The searchable list of tickets.
 
-/** @import { Column, Page, Ticket } from "./types.js" */
+/** @import { Child, Column, Page, Ticket } from "./types.js" */
 import { createCancelButton, getActionCount, requestRefresh } from "./actions.js";
 import { fetchTickets } from "./api.js";
 import {
   createBadge,
   createCard,
   createNumberColumn,
+  createProgressBar,
   createSelector,
   createTable,
   createTeamLink,
@@ -27,6 +28,29 @@ export const formatWait = (ticket) => formatDuration(ticket.wait_ms);
 /** @type {(ticket: Ticket) => string} */
 export const formatRunTime = (ticket) => (ticket.admitted_at === null ? "–" : formatDuration(ticket.run_ms));
 
+/**
+ * Returns the expected times of an unfinished ticket and its progress, or null. They are measured from the coordinator's
+ * timestamps, because the browser's clock may differ.
+ *
+ * @param {Ticket} ticket
+ */
+export function createForecast(ticket) {
+  const nowMillis = Date.parse(ticket.submitted_at) + ticket.wait_ms + ticket.run_ms;
+  /** @type {(verb: string, time: string | null) => Child} */
+  const createLine = (verb, time) =>
+    time !== null && createDiv("", `${verb} in about ${formatDuration(Math.max(1000, Date.parse(time) - nowMillis))}`);
+  if (ticket.expected_start_at === null && ticket.expected_finish_at === null) {
+    return null;
+  }
+  const percentage = Math.round(100 * (ticket.progress ?? 0));
+  return createDiv(
+    "forecast",
+    ticket.state === "running" && createProgressBar(percentage, 100, `${percentage}%`),
+    createLine("Starts", ticket.expected_start_at),
+    createLine("Finishes", ticket.expected_finish_at),
+  );
+}
+
 /** @type {Column<Ticket>[]} */
 const TICKET_COLUMNS = [
   { title: "Ticket", render: (ticket) => createTicketLink(ticket.ticket_id) },
@@ -41,6 +65,7 @@ const TICKET_COLUMNS = [
   createNumberColumn("Threads", (ticket) => formatCount(ticket.reserved_threads)),
   createNumberColumn("Wait", formatWait),
   createNumberColumn("Run time", formatRunTime),
+  createNumberColumn("Expected", createForecast),
   {
     title: "Statement",
     className: "wide",

@@ -32,6 +32,7 @@ export interface TeamActivity {
   status: { team: Team; queuedCount: number; runningCount: number };
   reservedThreads: number;
   headSubmittedAtMillis: number;
+  emptyQueueMillis: number | null;
   usage: TeamUsage;
 }
 
@@ -139,6 +140,9 @@ export interface Ticket {
   run_ms: number;
   wait_ms: number;
   priority: string;
+  expected_start_at: string | null;
+  expected_finish_at: string | null;
+  progress: number | null;
   cpu_ms: number;
   sql: string;
   error: { sqlstate: string; message: string } | null;

@@ -55,6 +55,7 @@ class QueueHistoryTest {
                 0,
                 queuedCount == 0 ? 0 : 11_000,
                 queuedCount == 0 ? 0 : 1_000,
-                new TeamUsage(succeededCount, 0, 0, 10 * succeededCount, List.of(succeededCount), 0, 0));
+                new TeamUsage(succeededCount, 0, 0, 10 * succeededCount, List.of(succeededCount), 0, 0),
+                null);
     }
 }

@@ -1,6 +1,5 @@
 package gangway.planner.scheduling;
 
-import java.util.function.DoubleUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -38,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -191,7 +191,8 @@ public final class StageScheduler {
         List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts, exchangeRouter);
         double work = fusedDrafts.stream().mapToDouble(draft -> draft.work).sum();
         double workFactor = workFactorByEstimate.applyAsDouble(work);
-        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads(workFactor);
+        ThreadAllocator.Allocation allocation =
+                new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads(workFactor);
         List<Stage> stages = new ArrayList<>();
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {

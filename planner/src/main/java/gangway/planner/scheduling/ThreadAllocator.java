@@ -63,7 +63,8 @@ final class ThreadAllocator {
                         stage.isSerial
                                 ? 1
                                 : Costs.chooseThreadCount(
-                                        threadWorkFactor * workByTask[taskIndex], layout.getCoreCount(stage.workers[taskIndex])),
+                                        threadWorkFactor * workByTask[taskIndex],
+                                        layout.getCoreCount(stage.workers[taskIndex])),
                         stage.scansByTask.get(taskIndex),
                         (long) (workFactor * workByTask[taskIndex])));
             }

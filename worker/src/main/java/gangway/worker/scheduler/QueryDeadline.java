@@ -22,7 +22,7 @@ final class QueryDeadline {
      */
     static final long INITIAL_BUDGET_NANOS = 2_000_000;
 
-    private static final int DELAY_PER_SIZE = 40;
+    private static final int DELAY_PER_SIZE = 10;
     private static final int BUDGET_PER_SIZE = 8;
 
     private final long estimatedNanos;

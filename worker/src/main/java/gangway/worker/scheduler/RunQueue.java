@@ -28,6 +28,9 @@ final class RunQueue<T> {
     /** The longest time for which a team lends its turns at once, and thus the most that loans delay its queries. */
     private static final long MAX_LENT_NANOS = 3_000_000_000L;
 
+    /** The same for loans to long queries that block a short ticket. More only delays the lender's own long queries. */
+    private static final long MAX_LENT_TO_LONG_QUERIES_NANOS = 1_000_000_000;
+
     /** A loan counts against that limit for this multiple of its length, so a team that is never idle lends 5% at most. */
     private static final int LOAN_EXPIRY_FACTOR = 20;
 
@@ -129,7 +132,9 @@ final class RunQueue<T> {
         }
         currentVirtualNanos = Math.max(currentVirtualNanos, minVirtualNanos);
         leadingVirtualNanos = Math.max(leadingVirtualNanos, owner.virtualNanos);
-        TeamRunQueue<T> borrower = canLend(owner, nowNanos) ? findBorrower(owner) : null;
+        TeamRunQueue<T> borrower = !owner.isNextThreadShort() && canLend(owner, MAX_LENT_NANOS, nowNanos)
+                ? findBorrower(owner, nowNanos)
+                : null;
         if (borrower != null) {
             owner.virtualNanos += LOAN_NANOS / owner.getWeight();
             borrower.virtualNanos -= LOAN_NANOS / borrower.getWeight();
@@ -162,13 +167,14 @@ final class RunQueue<T> {
                 && team.getNextQuery().getRemainingQuantumNanos() <= burstCpuNanos;
     }
 
-    private boolean canLend(TeamRunQueue<T> team, long nowNanos) {
-        return !team.isNextThreadShort() && team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * MAX_LENT_NANOS;
+    private boolean canLend(TeamRunQueue<T> team, long maxLentNanos, long nowNanos) {
+        return team.loansExpireAtNanos - nowNanos < LOAN_EXPIRY_FACTOR * maxLentNanos;
     }
 
     /** A lender that has a short ticket in its own queue lends only to short queries that are running. */
-    private @Nullable TeamRunQueue<T> findBorrower(TeamRunQueue<T> lender) {
-        boolean lendsToLongQueries = !lender.hasQueuedShortTicket()
+    private @Nullable TeamRunQueue<T> findBorrower(TeamRunQueue<T> lender, long nowNanos) {
+        boolean lendsToLongQueries = canLend(lender, MAX_LENT_TO_LONG_QUERIES_NANOS, nowNanos)
+                && !lender.hasQueuedShortTicket()
                 && !(isMemoryScarce && lender.getNextQuery().getCommittedNanos() > 0);
         TeamRunQueue<T> borrower = null;
         long earliestNanos = TeamRunQueue.NOT_URGENT;

@@ -145,17 +145,19 @@ class RunQueueTest {
     }
 
     @Test
-    void lendsTurnsToLongQueryThatBlocksShortTicket() {
+    void lendsTurnsToLongQueryThatBlocksShortTicketForOnlyASecond() {
         startLongTeams(9);
         FakeThread blocker = new FakeThread(createQueuedTeam(), 5);
 
-        assertThat(runSlices(2 * SLICES_PER_SECOND).count(blocker)).isGreaterThan(600);
+        assertThat(runSlices(SLICES_PER_SECOND).count(blocker)).isGreaterThan(150);
+        runSlices(SLICES_PER_SECOND);
+        assertThat(runSlices(SLICES_PER_SECOND).count(blocker)).isLessThan(100);
     }
 
     @Test
     void runsOverdueQueryOfTeamThatNeverRunsOutOfShortOnes() {
         FakeThread lookups = new FakeThread(createTeam(1), 1);
-        FakeThread large = new FakeThread(lookups.team, 400);
+        FakeThread large = new FakeThread(lookups.team, 600);
 
         assertThat(runSlices(10 * SLICES_PER_SECOND)).containsOnly(lookups);
         assertThat(runSlices(1000).count(large)).isEqualTo(250);
