@@ -3,6 +3,7 @@ package gangway.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
@@ -10,6 +11,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Shard;
+import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.VersionPins;
@@ -201,6 +203,57 @@ final class RepairProtocolTest {
 
         assertThat(getCatalog().isAwaitingRepair(TABLE_ID)).isFalse();
         writeTable(TABLE_ID, false);
+    }
+
+    @Test
+    void defersNoCopyThatWritesWaitFor() {
+        startCluster("a", "a", "b", "b");
+        fixture.storageWorkers.values().forEach(worker -> worker.defersCopies = true);
+        fixture.storageWorkers.remove("worker-3");
+        fixture.advanceTime(17_000);
+
+        writeTable(TABLE_ID, false);
+    }
+
+    @Test
+    void keepsAMoveWhoseCopiesAreDeferred() {
+        startCluster("a", "b", "c");
+        fixture.storageWorkers.put("worker-3", new StorageWorker(fixture, "worker-3", "d"));
+        getWorker(3).defersCopies = true;
+        fixture.advanceTime(90_000);
+        assertThat(getWorker(3).files).isEmpty();
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+        assertThat(getCatalog().getPlacement(getCatalog().getTable(TABLE_ID)))
+                .anyMatch(shard -> shard.getAssignedWorkers().contains(3));
+
+        getWorker(3).defersCopies = false;
+        fixture.advanceTime(30_000);
+
+        assertThat(getWorker(3).files).hasSize(SHARD_COUNT * 3 / 4);
+    }
+
+    @ParameterizedTest(name = "namedCount={0}")
+    @ValueSource(ints = {3, 6})
+    void movesShardsOnceTheNamingOfRacksHasEnded(int namedCount) {
+        startCluster("a", "b", "c", "d", "e", "f");
+        var initialPlacement = getCatalog().getPlacement(getCatalog().getTable(TABLE_ID));
+        for (int index = 0; index < namedCount; index++) {
+            fixture.advanceTime(20_000);
+            assertThat(getCatalog().getPlacement(getCatalog().getTable(TABLE_ID)))
+                    .map(ShardPlacement::getAssignedWorkers)
+                    .isEqualTo(Lists.transform(initialPlacement, ShardPlacement::getAssignedWorkers));
+            String name = "worker-" + index;
+            var restarted = new StorageWorker(
+                    fixture, name, getCatalog().getWorker(index).identity().host(), null, "rack-" + index / 2);
+            restarted.files.addAll(getWorker(index).files);
+            fixture.storageWorkers.put(name, restarted);
+        }
+
+        fixture.advanceTime(namedCount == 6 ? 30_000 : 90_000);
+
+        assertReplicaCount(getCatalog(), TABLE_ID, 3);
+        assertThat(getCatalog().getPlacement(getCatalog().getTable(TABLE_ID)))
+                .noneMatch(shard -> shard.getAssignedWorkers().containsAll(List.of(0, 1)));
     }
 
     @Test

@@ -41,6 +41,8 @@ final class StorageWorker implements FileStore {
     int maxListedFileCount;
     boolean dropsReports;
     boolean isDiskFull;
+    /** Whether it makes only urgent copies. */
+    boolean defersCopies;
 
     private final ControlFixture fixture;
     private final String name;
@@ -59,9 +61,15 @@ final class StorageWorker implements FileStore {
     }
 
     StorageWorker(ControlFixture fixture, String name, String host, Long intactBootId) {
+        this(fixture, name, host, intactBootId, null);
+    }
+
+    StorageWorker(ControlFixture fixture, String name, String host, Long intactBootId, String rack) {
         this.fixture = fixture;
         this.name = name;
-        identity = new WorkerIdentity(name, fixture.getNowMillis(), name, host, 64, 1).withIntactBootId(intactBootId);
+        identity = new WorkerIdentity(name, fixture.getNowMillis(), name, host, 64, 1)
+                .withIntactBootId(intactBootId)
+                .withRack(rack);
         controller = new WorkerController(identity, 0, List.of("manager"));
     }
 
@@ -108,6 +116,11 @@ final class StorageWorker implements FileStore {
     public boolean copyFile(FileId file, String sourceAddress, boolean isUrgent) {
         StorageWorker source = fixture.storageWorkers.get(sourceAddress);
         return !isDiskFull && source != null && source.hasFile(file) && files.add(file);
+    }
+
+    @Override
+    public boolean shouldDeferCopies() {
+        return defersCopies;
     }
 
     @Override

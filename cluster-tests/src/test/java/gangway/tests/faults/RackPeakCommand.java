@@ -35,6 +35,8 @@ final class RackPeakCommand implements Callable<Integer> {
     /** The limits on times apply if the lost rack has at most one of this many workers. */
     private static final int MIN_TIMED_RACK_COUNT = 10;
 
+    private static final int WARMUP_COUNT = 3;
+
     /** A restarted worker has its full share of the queries only after this time. */
     private static final Duration MIN_WARMUP = Duration.ofSeconds(30);
 
@@ -115,6 +117,9 @@ final class RackPeakCommand implements Callable<Integer> {
     }
 
     private void runTrial(ProcessCluster cluster, Racks racks, int rack, Close close) throws Exception {
+        for (int count = 1; count < WARMUP_COUNT; count++) {
+            close.runClose("warm-up", () -> {});
+        }
         repeatClose(close, "warm-up", System.nanoTime() + MIN_WARMUP.toNanos());
         long earlierVerdictCount = racks.countFalseVerdicts(rack);
         ReplayReport baseline = close.runClose("no fault", () -> {});

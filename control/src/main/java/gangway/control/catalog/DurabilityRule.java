@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import static gangway.control.catalog.FailureDomains.countHosts;
+import static gangway.control.catalog.FailureDomains.countNamedRacks;
 import static gangway.control.catalog.FailureDomains.countRacks;
 
 import com.google.common.collect.Lists;
@@ -113,11 +114,14 @@ public final class DurabilityRule {
                 .withKind(ErrorKind.UNDURABLE_WRITE));
     }
 
-    /** Returns whether {@code subset} has two workers on two hosts in two racks, or as many as {@code all} has. */
+    /**
+     * Returns whether {@code subset} has two workers on two hosts in two racks, or as many as {@code all} has. A worker that names
+     * no rack is not needed as the second rack, or the restart in which it names one would block writes.
+     */
     public static boolean isRedundant(List<Worker> subset, List<Worker> all) {
         return subset.size() >= Math.min(MIN_DURABLE_COUNT, all.size())
                 && countHosts(subset, MIN_DURABLE_COUNT) >= countHosts(all, MIN_DURABLE_COUNT)
-                && countRacks(subset, MIN_DURABLE_COUNT) >= countRacks(all, MIN_DURABLE_COUNT);
+                && countRacks(subset, MIN_DURABLE_COUNT) >= countNamedRacks(all, MIN_DURABLE_COUNT);
     }
 
     private List<Worker> listWorkers(List<Assignment> assignments) {

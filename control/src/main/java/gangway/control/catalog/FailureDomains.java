@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,10 @@ public final class FailureDomains {
         return countDistinct(workers, FailureDomains::getRack, maxCount);
     }
 
+    static int countNamedRacks(Iterable<Worker> workers, int maxCount) {
+        return countRacks(Iterables.filter(workers, worker -> worker.identity().rack() != null), maxCount);
+    }
+
     static int countHosts(Iterable<Worker> workers, int maxCount) {
         return countDistinct(workers, FailureDomains::getHost, maxCount);
     }
@@ -46,7 +51,7 @@ public final class FailureDomains {
     }
 
     static boolean hasNamedRack(Collection<Worker> workers) {
-        return workers.stream().anyMatch(worker -> worker.identity().rack() != null);
+        return countNamedRacks(workers, 1) > 0;
     }
 
     static String getRack(Worker worker) {

@@ -94,16 +94,14 @@ public final class RepairPlanner {
         // Dead workers stay on the ring, so that their shards return to the same windows.
         List<List<Integer>> windows =
                 FailureDomains.hasNamedRack(activeWorkers) ? new ReplicaRing(activeWorkers).listWindows() : List.of();
-        ReplicaSets windowSets = new ReplicaSets();
-        windows.forEach(windowSets::addSet);
         WindowAssigner assigner = new WindowAssigner(
                 catalog, windows, Set.copyOf(Lists.transform(availableWorkers, Worker::index))::contains);
         for (PlacementGroup group : catalog.groups().values()) {
             if (!group.isReplicated()) {
                 ReplicaDestinations destinations =
                         new ReplicaDestinations(catalog, availableWorkers, recoveringCounts, usedSets, group);
-                changes.addAll(new RepairPlanner(catalog, failures, group, destinations)
-                        .planGroup(frozenShards, assigner, windowSets));
+                changes.addAll(
+                        new RepairPlanner(catalog, failures, group, destinations).planGroup(frozenShards, assigner));
             } else if (!group.shards().getFirst().getAssignedWorkers().equals(members)) {
                 changes.add(new CatalogChange.AssignShard(group.id(), 0, members));
             }
@@ -121,7 +119,7 @@ public final class RepairPlanner {
         return List.copyOf(changes.subList(0, Math.min(changes.size(), MAX_CHANGES_PER_ROUND)));
     }
 
-    private List<CatalogChange> planGroup(Set<ShardId> frozenShards, WindowAssigner assigner, ReplicaSets windowSets) {
+    private List<CatalogChange> planGroup(Set<ShardId> frozenShards, WindowAssigner assigner) {
         List<Integer> movableShards = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < group.shards().size(); shardIndex++) {
             boolean isFrozen = frozenShards.contains(new ShardId(group.id(), shardIndex));
@@ -136,7 +134,7 @@ public final class RepairPlanner {
         // Shard counts mean little until the shards have reached their windows.
         boolean onlyDrains = failures.isTopologyChanging()
                 || moveToWindows(movableShards, assigner)
-                || balanceWithinWindows(movableShards, windowSets);
+                || balanceWithinWindows(movableShards, assigner.getWindowSets());
         for (int shardIndex : movableShards) {
             if (!workersByShard.containsKey(shardIndex)) {
                 moveOneReplica(shardIndex, onlyDrains);
@@ -217,7 +215,7 @@ public final class RepairPlanner {
                 if (returned.isRetiring()
                         && destinations.containsWorker(returned.workerIndex())
                         && !replacement.isRetiring()
-                        && replacement.isCopying()
+                        && !replacement.isComplete()
                         && computeDiversityGain(assigned, replacement.workerIndex(), returned.workerIndex()) > 0) {
                     destinations.removeWorker(assigned, replacement.workerIndex());
                     destinations.addWorker(assigned, returned.workerIndex());

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static gangway.control.catalog.InitialPlacement.REPLICA_COUNT;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -15,10 +17,17 @@ import java.util.function.IntPredicate;
  * least loaded workers would give each shard its own replica set, and queries could combine fewer scans. See journal/racks.md.
  */
 final class WindowAssigner {
-    private record Window(List<Integer> workerIndexes, Set<Integer> workerSet, int diversity) {}
+    private static final double MAX_SHARE_OUTSIDE_RING = 0.1;
+
+    private record Window(List<Integer> workerIndexes, Set<Integer> workerSet, int diversity) {
+        int countKeptReplicas(List<Integer> current) {
+            return (int) current.stream().filter(workerSet::contains).count();
+        }
+    }
 
     private final Catalog catalog;
     private final List<Window> windows;
+    private final ReplicaSets windowSets = new ReplicaSets();
     private final int[] windowCounts;
     private final int ringSize;
     private final int maxDiversity;
@@ -29,11 +38,16 @@ final class WindowAssigner {
         ringSize = ringWindows.size();
         windowCounts = new int[catalog.workers().size()];
         ringWindows.forEach(window -> window.forEach(workerIndex -> windowCounts[workerIndex]++));
+        ringWindows.forEach(windowSets::addSet);
         windows = ringWindows.stream()
                 .filter(window -> window.stream().allMatch(isDestination::test))
                 .map(window -> new Window(window, Set.copyOf(window), computeDiversity(window)))
                 .toList();
         maxDiversity = windows.stream().mapToInt(Window::diversity).max().orElse(0);
+    }
+
+    ReplicaSets getWindowSets() {
+        return windowSets;
     }
 
     /**
@@ -42,51 +56,89 @@ final class WindowAssigner {
      * @param maxShardCount the most shards that a worker may get, including those that have yet to leave it
      */
     Map<Integer, List<Integer>> assignWindows(List<List<Integer>> workersByShard, int maxShardCount) {
-        int[] diversities =
-                workersByShard.stream().mapToInt(this::computeDiversity).toArray();
-        int[] totalCounts = new int[windowCounts.length];
-        // The shards that stay, and those that have got a window.
-        int[] finalCounts = new int[windowCounts.length];
-        Multiset<Set<Integer>> finalSets = HashMultiset.create();
-        for (int shard = 0; shard < diversities.length; shard++) {
-            List<Integer> current = workersByShard.get(shard);
-            current.forEach(workerIndex -> totalCounts[workerIndex]++);
-            if (diversities[shard] >= maxDiversity) {
-                current.forEach(workerIndex -> finalCounts[workerIndex]++);
-                finalSets.add(Set.copyOf(current));
+        if (windows.isEmpty()) {
+            return Map.of();
+        }
+        Matching matching = new Matching(workersByShard, maxShardCount);
+        for (int shard = 0; shard < workersByShard.size(); shard++) {
+            matching.assignWindow(shard, /* minKeptCount= */ REPLICA_COUNT - 1);
+        }
+        // A shard in a single rack needs several copies anyway. For others, they pay off only if the result is nearly
+        // the ring.
+        long outsideCount = workersByShard.stream()
+                .filter(current -> computeDiversity(current) >= maxDiversity && !windowSets.containsSet(current))
+                .count();
+        boolean reachesRing = outsideCount <= MAX_SHARE_OUTSIDE_RING * workersByShard.size();
+        for (int shard = 0; shard < workersByShard.size(); shard++) {
+            if (reachesRing || FailureDomains.countRacks(listWorkers(workersByShard.get(shard)), REPLICA_COUNT) == 1) {
+                matching.assignWindow(shard, /* minKeptCount= */ 0);
             }
         }
-        IntPredicate hasRoom = workerIndex -> totalCounts[workerIndex] < maxShardCount
-                && (long) finalCounts[workerIndex] * ringSize < (long) diversities.length * windowCounts[workerIndex];
-        Map<Integer, List<Integer>> windowsByShard = new TreeMap<>();
-        for (int shard = 0; shard < diversities.length; shard++) {
-            List<Integer> current = workersByShard.get(shard);
-            int diversity = diversities[shard];
-            Window best = diversity >= maxDiversity
-                    ? null
-                    : windows.stream()
-                            .filter(window -> window.diversity() > diversity
-                                    && window.workerIndexes().stream().allMatch(hasRoom::test))
-                            .min(Comparator.<Window>comparingInt(window -> -window.diversity())
-                                    .thenComparingInt(window -> finalSets.count(window.workerSet()))
-                                    .thenComparingLong(window -> -current.stream()
-                                            .filter(window.workerSet()::contains)
-                                            .count()))
-                            .orElse(null);
-            if (best != null) {
-                windowsByShard.put(shard, best.workerIndexes());
-                finalSets.add(best.workerSet());
-                current.forEach(workerIndex -> totalCounts[workerIndex]--);
-                for (int workerIndex : best.workerIndexes()) {
-                    totalCounts[workerIndex]++;
-                    finalCounts[workerIndex]++;
-                }
-            }
-        }
-        return windowsByShard;
+        return matching.windowsByShard;
     }
 
     private int computeDiversity(List<Integer> workerIndexes) {
-        return FailureDomains.computeDiversity(Lists.transform(workerIndexes, catalog::getWorker));
+        return FailureDomains.computeDiversity(listWorkers(workerIndexes));
+    }
+
+    private List<Worker> listWorkers(List<Integer> workerIndexes) {
+        return Lists.transform(workerIndexes, catalog::getWorker);
+    }
+
+    /** A greedy matching of one group's shards with windows. */
+    private final class Matching {
+        final Map<Integer, List<Integer>> windowsByShard = new TreeMap<>();
+        private final List<List<Integer>> workersByShard;
+        private final int maxShardCount;
+        private final int[] totalCounts = new int[windowCounts.length];
+
+        // These count the shards that stay, and those that have got a window.
+        private final int[] finalCounts = new int[windowCounts.length];
+        private final Multiset<Set<Integer>> finalSets = HashMultiset.create();
+
+        Matching(List<List<Integer>> workersByShard, int maxShardCount) {
+            this.workersByShard = workersByShard;
+            this.maxShardCount = maxShardCount;
+            for (List<Integer> current : workersByShard) {
+                current.forEach(workerIndex -> totalCounts[workerIndex]++);
+                if (computeDiversity(current) >= maxDiversity) {
+                    addFinalSet(current);
+                }
+            }
+        }
+
+        void assignWindow(int shard, int minKeptCount) {
+            List<Integer> current = workersByShard.get(shard);
+            int diversity = computeDiversity(current);
+            if (diversity >= maxDiversity || windowsByShard.containsKey(shard)) {
+                return;
+            }
+            windows.stream()
+                    .filter(window -> window.diversity() > diversity
+                            && window.countKeptReplicas(current) >= minKeptCount
+                            && hasRoom(window))
+                    .min(Comparator.<Window>comparingInt(window -> -window.diversity())
+                            .thenComparingInt(window -> finalSets.count(window.workerSet()))
+                            .thenComparingInt(window -> -window.countKeptReplicas(current)))
+                    .ifPresent(window -> {
+                        windowsByShard.put(shard, window.workerIndexes());
+                        current.forEach(workerIndex -> totalCounts[workerIndex]--);
+                        window.workerIndexes().forEach(workerIndex -> totalCounts[workerIndex]++);
+                        addFinalSet(window.workerIndexes());
+                    });
+        }
+
+        private boolean hasRoom(Window window) {
+            long shardCount = workersByShard.size();
+            return finalSets.count(window.workerSet()) < Math.ceilDiv(shardCount, ringSize)
+                    && window.workerIndexes().stream()
+                            .allMatch(index -> totalCounts[index] < maxShardCount
+                                    && finalCounts[index] < Math.ceilDiv(shardCount * windowCounts[index], ringSize));
+        }
+
+        private void addFinalSet(List<Integer> workerIndexes) {
+            workerIndexes.forEach(workerIndex -> finalCounts[workerIndex]++);
+            finalSets.add(Set.copyOf(workerIndexes));
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.FluentIterable;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CopyProgress;
+import gangway.control.catalog.DurabilityRule;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.ShardPlacement;
@@ -100,11 +101,23 @@ final class CopyPlanner {
             IncompleteReplica replica, StoredTable table, Predicate<StoredWrite> isSelected, List<MissingFile> files) {
         for (StoredWrite write : table.listWrites(replica.shard())) {
             if (isSelected.test(write)) {
+                ShardPlacement shard = replica.group().shards().get(replica.shard());
                 files.add(new MissingFile(
                         new FileId(table.id(), replica.shard(), write.writeId()),
-                        listSources(replica.group().shards().get(replica.shard()), table.id(), write)));
+                        listSources(shard, table.id(), write),
+                        isUrgent(shard, table.id(), write)));
             }
         }
+    }
+
+    private boolean isUrgent(ShardPlacement shard, long tableId, StoredWrite write) {
+        List<Worker> holders = shard.assignments().stream()
+                .filter(replica -> replica.hasFile(tableId, write))
+                .map(replica -> catalog.getWorker(replica.workerIndex()))
+                .toList();
+        return holders.size() == 1
+                || !DurabilityRule.isRedundant(
+                        holders.stream().filter(Worker::isAlive).toList(), holders);
     }
 
     /** Each destination starts at a different replica, which spreads the copies of a replicated table. */

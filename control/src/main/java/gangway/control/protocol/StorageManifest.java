@@ -60,8 +60,12 @@ public record StorageManifest(
     public record CopyTask(
             List<MissingFile> files, @Nullable CopyProgress progress) {}
 
-    /** A file to copy from any of {@code sourceAddresses}, which is empty if no live worker has the file. */
-    public record MissingFile(FileId file, List<String> sourceAddresses) {}
+    /**
+     * A file to copy from any of {@code sourceAddresses}, which is empty if no live worker has the file.
+     *
+     * @param isUrgent whether the live workers that have it would not suffice for a commit
+     */
+    public record MissingFile(FileId file, List<String> sourceAddresses, boolean isUrgent) {}
 
     /**
      * The writes that are not in the catalog.

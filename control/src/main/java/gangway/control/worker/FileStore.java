@@ -28,6 +28,11 @@ public interface FileStore {
         copies.forEach(Runnable::run);
     }
 
+    /** Returns whether the current {@link #runCopies} has taken so long that copies which are not urgent should wait for a later one. */
+    default boolean shouldDeferCopies() {
+        return false;
+    }
+
     void deleteFile(FileId file);
 
     /** Removes {@code file} from the store, but keeps its bytes for the operator. */

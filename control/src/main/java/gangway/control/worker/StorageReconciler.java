@@ -12,10 +12,13 @@ import gangway.control.protocol.StorageManifest.MissingFile;
 import gangway.control.protocol.StorageManifest.ShardFiles;
 import gangway.control.protocol.StorageManifest.TableFiles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,15 +76,8 @@ public final class StorageReconciler {
         // A report of copies could also end a move while the replica has further losses.
         if (unrecordedLossTableIds.isEmpty()
                 && (manifest.comparedRange() == null || manifest.comparedRange().isLast())) {
-            store.runCopies(manifest.copies().stream()
-                    .flatMap(task -> task.files().stream())
-                    .distinct()
-                    .<Runnable>map(missing -> () -> copyFile(missing))
-                    .toList());
+            hasFailedCopies = !copyFiles(manifest.copies());
             manifest.copies().forEach(task -> reportCopies(task, report));
-            hasFailedCopies = manifest.copies().stream()
-                    .flatMap(task -> task.files().stream())
-                    .anyMatch(missing -> !missing.sourceAddresses().isEmpty() && !store.hasFile(missing.file()));
         }
         return new Result(
                 report,
@@ -126,17 +122,33 @@ public final class StorageReconciler {
         return lostFiles;
     }
 
+    /** Returns false if a copy has failed. Slow copies are deferred, because the next manifest may have urgent ones. */
+    private boolean copyFiles(List<CopyTask> tasks) {
+        Queue<MissingFile> triedFiles = new ConcurrentLinkedQueue<>();
+        store.runCopies(tasks.stream()
+                .flatMap(task -> task.files().stream())
+                .distinct()
+                .sorted(Comparator.comparing(missing -> !missing.isUrgent()))
+                .<Runnable>map(missing -> () -> {
+                    if (missing.isUrgent() || !store.shouldDeferCopies()) {
+                        triedFiles.add(missing);
+                        copyFile(missing);
+                    }
+                })
+                .toList());
+        return triedFiles.stream()
+                .allMatch(missing -> missing.sourceAddresses().isEmpty() || store.hasFile(missing.file()));
+    }
+
     private void copyFile(MissingFile missing) {
         for (String source : missing.sourceAddresses()) {
-            if (store.hasFile(missing.file())
-                    || store.copyFile(
-                            missing.file(), source, missing.sourceAddresses().size() == 1)) {
+            if (store.hasFile(missing.file()) || store.copyFile(missing.file(), source, missing.isUrgent())) {
                 return;
             }
         }
     }
 
-    /** A new replica advances past the files that it cannot copy, and reports them as lost. */
+    /** A new replica advances past the files that it has not copied, and reports them as lost. */
     private void reportCopies(CopyTask task, CatalogChange.ReportFiles report) {
         List<FileId> failedFiles = new ArrayList<>();
         for (MissingFile missing : task.files()) {

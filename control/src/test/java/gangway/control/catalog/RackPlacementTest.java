@@ -197,6 +197,18 @@ final class RackPlacementTest {
     }
 
     @Test
+    void commitsWhileTheLastWorkerOfARackRestartsToNameIt() {
+        List<@Nullable String> racks = listRacks("2");
+        racks.add(null);
+        registerWorkers(racks);
+        createTable(TABLE_ID, 1);
+
+        commitWrite(List.of(0, 1));
+
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
     void replacesTheOnlyReplicaOfTheSecondRackOnceItIsSilent() {
         registerWorkers(listRacks("2 2"));
         createTable(TABLE_ID, 4);
@@ -239,6 +251,19 @@ final class RackPlacementTest {
         assertThat(getPlacement(TABLE_ID).getFirst().assignments())
                 .map(Assignment::workerIndex)
                 .containsExactlyInAnyOrderElementsOf(origin);
+    }
+
+    @Test
+    void hidesLeavingReplicasUnlessTheShardNeedsThem() {
+        List<Integer> origin = startMoveFromSingleRack();
+        int stayingWorker = listShards().getFirst().getFirst();
+        int[] readable = LeavingReplicas.hideReplicas(catalog, Set.of()).getReadableReplicas(TABLE_ID, 0);
+
+        assertThat(readable).containsExactly(stayingWorker);
+        assertThat(LeavingReplicas.hideReplicas(catalog, Set.of(stayingWorker)).getReadableReplicas(TABLE_ID, 0))
+                .hasSameSizeAs(origin);
+        runRepairs();
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).contains(readable);
     }
 
     /** Returns the workers of the only shard before the move. */

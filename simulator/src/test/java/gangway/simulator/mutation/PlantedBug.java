@@ -140,7 +140,8 @@ enum PlantedBug {
                         LEDGER,
                         "Entry entry = new Entry(",
                         "if (splitIndex > 0) tombstones.remove(grantIndex); Entry entry = new Entry(");
-            case COMMIT_IN_ONE_RACK -> createEdit("catalog/DurabilityRule", "countRacks(all, MIN_DURABLE_COUNT)", "0");
+            case COMMIT_IN_ONE_RACK ->
+                createEdit("catalog/DurabilityRule", "countNamedRacks(all, MIN_DURABLE_COUNT)", "0");
             case PLACEMENT_IGNORES_RACKS ->
                 List.of(
                         new Edit("catalog/FailureDomains", "isNewRack = countsRack", "isNewRack = false"),

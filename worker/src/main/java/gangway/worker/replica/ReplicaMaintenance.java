@@ -48,6 +48,13 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private static final Duration SCRUB_TIME_AFTER_DAMAGE = Duration.ofSeconds(1);
     private static final Duration VERIFICATION_TIME_PER_MANIFEST = Duration.ofSeconds(1);
+
+    /** No further manifest arrives during copies. After this time only urgent ones start, and the rest waits for the next. */
+    private static final Duration COPY_START_TIMEOUT = Duration.ofSeconds(5);
+
+    /** After this time, the copies of a manifest's large files no longer yield to queries, for the same reason. */
+    private static final Duration COPY_PACING_TIMEOUT = Duration.ofSeconds(60);
+
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final SegmentStore store;
@@ -61,6 +68,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final Set<String> unreachableSources = ConcurrentHashMap.newKeySet();
     /** Concurrent copies of small segments share the syncs of the log. */
     private final ExecutorService repairThreads = SegmentTransfer.createPool("segment-repair-");
+
+    private volatile long copyStartNanos;
 
     // Confined to the reconciliation thread.
     private final StorageReconciler reconciler;
@@ -112,7 +121,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 LOG.error("Could not reconcile the stored files", exception);
             }
             onFinished.accept(result);
-            if (result != null && !result.report().lostFiles().isEmpty()) {
+            if (result != null
+                    && !result.report().lostFiles().isEmpty()
+                    && result.report().copies().isEmpty()) {
                 LOG.warn(
                         "{} files are missing or damaged, and will be copied from other replicas",
                         result.report().lostFiles().size());
@@ -243,7 +254,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
             SegmentTransfer.CopyResult result = transfer.copySegment(
                     NodeAddress.parse(sourceAddress),
                     id,
-                    (byteCount, elapsedNanos) -> pacer.awaitNextChunk(byteCount, elapsedNanos, isUrgent),
+                    (byteCount, elapsedNanos) -> pacer.awaitNextChunk(
+                            byteCount, elapsedNanos, isUrgent || hasCopiedFor(COPY_PACING_TIMEOUT)),
                     _ -> {});
             switch (result) {
                 case STORED -> damagedIds.remove(id);
@@ -255,10 +267,20 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
         @Override
         public void runCopies(List<Runnable> copies) {
+            copyStartNanos = System.nanoTime();
             CompletableFuture.allOf(copies.stream()
                             .map(copy -> CompletableFuture.runAsync(copy, repairThreads))
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
+        }
+
+        @Override
+        public boolean shouldDeferCopies() {
+            return hasCopiedFor(COPY_START_TIMEOUT);
+        }
+
+        private boolean hasCopiedFor(Duration duration) {
+            return System.nanoTime() - copyStartNanos >= duration.toNanos();
         }
 
         @Override
