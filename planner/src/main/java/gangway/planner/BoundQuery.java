@@ -12,6 +12,7 @@ import gangway.plan.LocalPlan;
 import gangway.plan.PlanNotes;
 import gangway.plan.Stage;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ProjectSet;
@@ -55,6 +56,11 @@ public final class BoundQuery {
     /** Returns a hash that the statements of this process share if they differ only in their literals and parameter values. */
     public int getShapeHash() {
         return statement.getShapeHash();
+    }
+
+    /** Returns the past versions of tables that the statement reads. Every {@code DataLayout} for it must have them. */
+    public List<PastTable> getPastTables() {
+        return statement.getPastTables();
     }
 
     /** Returns the key columns of a {@code MERGE}, or null for another write. */

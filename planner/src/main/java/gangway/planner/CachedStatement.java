@@ -3,6 +3,7 @@ package gangway.planner;
 import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.RelationResolver;
 import gangway.planner.physical.PhysicalPlanner;
 import gangway.planner.template.Bindings;
@@ -18,6 +19,7 @@ final class CachedStatement {
     private final AnalyzedStatement analysis;
     private final List<Expression> boundLiterals;
     private final RecordingResolver.Lookups lookups;
+    private final List<PastTable> pastTables;
     private final PlanningPool pool;
     private final int shapeHash;
     private final boolean callsCatalogFunction;
@@ -34,6 +36,7 @@ final class CachedStatement {
         this.boundLiterals = boundLiterals;
         this.analysis = analysis;
         this.lookups = lookups;
+        pastTables = lookups.listPastTables();
         this.pool = pool;
         callsCatalogFunction = Stream.concat(
                         analysis.outputs().stream(),
@@ -53,6 +56,10 @@ final class CachedStatement {
     /** Returns the session-dependent literals whose values are part of the analysis. A shared analysis has none. */
     List<Expression> getBoundLiterals() {
         return boundLiterals;
+    }
+
+    List<PastTable> getPastTables() {
+        return pastTables;
     }
 
     AnalyzedStatement getAnalysis() {

@@ -6,6 +6,7 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
@@ -70,6 +71,11 @@ public final class PreparedQuery {
     /** Returns whether the result depends on catalog objects that a function, such as {@code to_regclass}, looks up. */
     public boolean callsCatalogFunction() {
         return statement.callsCatalogFunction();
+    }
+
+    /** Returns the past versions of tables that the statement reads. Every {@code DataLayout} for it must have them. */
+    public List<PastTable> getPastTables() {
+        return statement.getPastTables();
     }
 
     /** Returns null for a query. */

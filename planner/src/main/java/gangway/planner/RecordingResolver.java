@@ -1,12 +1,19 @@
 package gangway.planner;
 
+import com.google.common.collect.ImmutableMap;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the lookups of one analysis, including the failed ones. The analysis is valid wherever they repeat. */
@@ -15,12 +22,21 @@ final class RecordingResolver implements RelationResolver {
     private final Map<String, Boolean> schemas = new HashMap<>();
     private final Map<QualifiedName, Optional<Relation>> relations = new HashMap<>();
 
+    private final Map<PastLookup, Optional<PastTable>> pastTables = new LinkedHashMap<>();
+    private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
+
+    record PastLookup(QualifiedName name, ReadPoint point) {}
+
     RecordingResolver(RelationResolver delegate) {
         this.delegate = delegate;
     }
 
     /** The recorded lookups, without a reference to the catalog that answered them. */
-    record Lookups(Map<String, Boolean> schemas, Map<QualifiedName, Optional<Relation>> relations) {
+    record Lookups(
+            Map<String, Boolean> schemas,
+            Map<QualifiedName, Optional<Relation>> relations,
+            Set<Optional<ReadPoint>> defaultPoints,
+            Map<PastLookup, Optional<PastTable>> pastTables) {
         boolean areRepeatable(RelationResolver resolver) {
             for (Map.Entry<QualifiedName, Optional<Relation>> lookup : relations.entrySet()) {
                 if (!Objects.equals(lookup.getValue().orElse(null), resolver.findRelation(lookup.getKey()))) {
@@ -28,12 +44,32 @@ final class RecordingResolver implements RelationResolver {
                 }
             }
             return schemas.entrySet().stream()
-                    .allMatch(lookup -> resolver.hasSchema(lookup.getKey()) == lookup.getValue());
+                            .allMatch(lookup -> resolver.hasSchema(lookup.getKey()) == lookup.getValue())
+                    && (defaultPoints.isEmpty()
+                            || defaultPoints.contains(Optional.ofNullable(resolver.findDefaultPoint())))
+                    && (pastTables.isEmpty() || arePastTablesRepeatable(resolver));
+        }
+
+        /** It comes last, because a lookup that the statement would no longer make may fail. */
+        private boolean arePastTablesRepeatable(RelationResolver resolver) {
+            return pastTables.entrySet().stream()
+                    .allMatch(lookup -> Objects.equals(
+                            lookup.getValue().orElse(null),
+                            resolver.findPastTable(
+                                    lookup.getKey().name(), lookup.getKey().point())));
+        }
+
+        List<PastTable> listPastTables() {
+            return pastTables.values().stream()
+                    .flatMap(Optional::stream)
+                    .distinct()
+                    .toList();
         }
     }
 
     Lookups getLookups() {
-        return new Lookups(Map.copyOf(schemas), Map.copyOf(relations));
+        return new Lookups(
+                Map.copyOf(schemas), Map.copyOf(relations), Set.copyOf(defaultPoints), ImmutableMap.copyOf(pastTables));
     }
 
     @Override
@@ -45,6 +81,21 @@ final class RecordingResolver implements RelationResolver {
     public @Nullable Relation findRelation(QualifiedName name) {
         return relations
                 .computeIfAbsent(name, _ -> Optional.ofNullable(delegate.findRelation(name)))
+                .orElse(null);
+    }
+
+    @Override
+    public @Nullable ReadPoint findDefaultPoint() {
+        ReadPoint point = delegate.findDefaultPoint();
+        defaultPoints.add(Optional.ofNullable(point));
+        return point;
+    }
+
+    @Override
+    public @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+        return pastTables
+                .computeIfAbsent(
+                        new PastLookup(name, point), _ -> Optional.ofNullable(delegate.findPastTable(name, point)))
                 .orElse(null);
     }
 }

@@ -96,7 +96,8 @@ public final class CompactionInputs {
     }
 
     private static boolean containsRow(RowIdSet ids, long writeId, int rowIndex) {
-        return ids.findRowIndexes(writeId) instanceof RoaringBitmap rowIndexes && rowIndexes.contains(rowIndex);
+        RoaringBitmap rowIndexes = ids.findRowIndexes(writeId);
+        return rowIndexes != null && rowIndexes.contains(rowIndex);
     }
 
     private static long countRows(RowIdSet ids) {

@@ -42,6 +42,9 @@ public final class PendingSegment implements AutoCloseable {
             output.write(bufferedBytes);
             bufferedBytes = new byte[0];
             output.write(bytes);
+        } catch (IOException exception) {
+            store.getDiskSpace().recordWriteFailure();
+            throw exception;
         }
     }
 

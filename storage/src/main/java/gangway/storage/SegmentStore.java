@@ -38,6 +38,7 @@ public final class SegmentStore implements AutoCloseable {
     private final Semaphore mappingPermits;
     private final int maxLoggedBytes;
     private final SegmentLog log;
+    private final DiskSpace diskSpace;
     private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
     /** Has one element for each of {@link #storedIds}. */
     private final Multiset<Long> storedTableIds = ConcurrentHashMultiset.create();
@@ -60,6 +61,7 @@ public final class SegmentStore implements AutoCloseable {
         this.maxLoggedBytes = maxLoggedBytes;
         this.mappingPermits = mappingPermits;
         this.directory = DiskFiles.createDirectories(directory);
+        diskSpace = new DiskSpace(directory);
         // A killed process may have renamed a file without a sync, and this one would report it as durable.
         DiskFiles.syncPath(directory);
         for (Path file : MoreFiles.listFiles(directory)) {
@@ -95,6 +97,10 @@ public final class SegmentStore implements AutoCloseable {
 
     public boolean hasSegment(SegmentId id) {
         return storedIds.contains(id);
+    }
+
+    public DiskSpace getDiskSpace() {
+        return diskSpace;
     }
 
     public int countSegments() {

@@ -2,6 +2,7 @@ package gangway.worker;
 
 import com.google.common.base.Stopwatch;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
 import gangway.control.worker.WorkerController;
@@ -59,6 +60,7 @@ public final class WorkerNode implements AutoCloseable {
     private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
+    private final Runnable reportSpaceShortage;
     private final WorkerActivity activity = new WorkerActivity(System::nanoTime);
 
     private WorkerNode(NodeConfig config, WorkerOptions options, CpuScheduler scheduler, Consumer<String> onFatalError)
@@ -138,6 +140,13 @@ public final class WorkerNode implements AutoCloseable {
                 });
         storeInventory = () ->
                 inventory.storeInventory(identity.bootId(), store.listSegments(), queries.getMinUncommittedWriteId());
+        reportSpaceShortage = () -> {
+            if (transfer.getLimit().isShortOfSpace()) {
+                config.managers()
+                        .forEach(manager -> endpoint.send(
+                                manager, new ManagerMessage.SpaceShortage(config.name(), identity.bootId())));
+            }
+        };
         warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);
     }
 
@@ -158,6 +167,7 @@ public final class WorkerNode implements AutoCloseable {
         node.timer.schedulePeriodic(WorkerActivity.LOG_INTERVAL, node.activity::logTotals);
         node.positionTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS / 4), node.storePosition);
+        node.positionTimer.schedulePeriodic(Duration.ofSeconds(1), node.reportSpaceShortage);
         return node;
     }
 

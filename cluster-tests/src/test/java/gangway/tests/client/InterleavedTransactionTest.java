@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Interleaves the transactions of two to four connections, with writes, schema changes, request ids, lost replies,
- * compaction and, for every fourth seed, layout changes. Each reply is that of a model, or 40001 with a cause, and the tables always equal the model's.
+ * compaction, past reads and, for every fourth seed, layout changes. Each reply is that of a model, or 40001 with a cause, and the
+ * tables always equal the model's.
  *
  * <p>The properties {@code gangway.transactions.seed} and {@code gangway.transactions.seeds} give the first seed and their number.
  */
@@ -72,18 +73,22 @@ class InterleavedTransactionTest extends ClientTestBase {
         }
         InterleavedClient observer = clients.removeLast();
         createTables(observer, schema, model);
+        PastReadModel pastReads = new PastReadModel(observer, schema, model, new Random(seed));
 
         for (int step = 0; step < STEP_COUNT; step++) {
             switch (random.nextInt(STEP_COUNT)) {
-                case 0 ->
+                case 0 -> {
+                    pastReads.forgetMoments();
                     assertThat(observer.sendSql(random.nextBoolean() ? "VACUUM a, b, c" : "VACUUM FULL a, b, c"))
                             .isEqualTo("VACUUM");
+                }
                 case 1, 2 -> assertTablesEqual(observer, model);
                 default -> clients.get(random.nextInt(clients.size())).runStep();
             }
             if (seed % 4 == 3 && step % 20 == 10) {
                 changeLayout(observer, model, new Random(seed + step));
             }
+            pastReads.runStep();
         }
         for (InterleavedClient client : clients) {
             while (client.hasOpenTransaction()) {
@@ -91,6 +96,7 @@ class InterleavedTransactionTest extends ClientTestBase {
             }
         }
         assertTablesEqual(observer, model);
+        pastReads.forgetMoments();
         observer.sendSql("DROP SCHEMA %s CASCADE".formatted(schema));
     }
 

@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,11 @@ final class ModelDatabase {
 
     Object getId(String name) {
         return idsByName.get(name);
+    }
+
+    /** Returns null if no table has {@code id}. */
+    String findName(Object id) {
+        return Iterables.getFirst(Maps.filterValues(idsByName, id::equals).keySet(), null);
     }
 
     /** Returns null if the table does not exist. */

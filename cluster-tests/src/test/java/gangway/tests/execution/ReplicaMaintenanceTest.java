@@ -214,7 +214,8 @@ class ReplicaMaintenanceTest {
         int initialFileCount = cluster.readSegments("worker-0").size();
         nodes.executeSql("CREATE TEAM gangway_compaction", "ALTER TEAM gangway_compaction PAUSE");
         for (String table : List.of("updated", "emptied")) {
-            nodes.executeSql("CREATE TABLE " + table + " (id int, amount int) DISTRIBUTED REPLICATED");
+            nodes.executeSql("CREATE TABLE " + table
+                    + " (id int, amount int) WITH (history_retention = '0') DISTRIBUTED REPLICATED");
             for (int id = 1; id <= 20; id++) {
                 nodes.executeSql("INSERT INTO %s VALUES (%s, 1)".formatted(table, id));
             }

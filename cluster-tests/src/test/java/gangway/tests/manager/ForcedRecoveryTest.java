@@ -49,7 +49,8 @@ final class ForcedRecoveryTest {
     @Test
     void deletesFilesThatAreWrittenAndReplacedDuringAnAbsence() throws Exception {
         try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 2)) {
-            cluster.executeSql("CREATE TABLE numbers WITH (shards = 1) AS SELECT 7 AS id, 'first' AS label");
+            cluster.executeSql(
+                    "CREATE TABLE numbers WITH (shards = 1, history_retention = '0') AS SELECT 7 AS id, 'first' AS label");
             String survivor = cluster.findLeader();
             cluster.killNode(survivor);
             cluster.executeSql("TRUNCATE numbers");
@@ -67,6 +68,29 @@ final class ForcedRecoveryTest {
             cluster.stopCluster();
             recoverCluster(cluster, survivor);
             assertThat(cluster.queryRows("SELECT * FROM numbers")).containsExactly("7|first");
+        }
+    }
+
+    @Test
+    void recoversASnapshotThatWasDroppedAndErasedAfterTheRecoveryPoint() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 2)) {
+            cluster.executeSql(
+                    "CREATE TABLE numbers WITH (shards = 1) AS SELECT 7 AS id",
+                    "CREATE SNAPSHOT first FOR TABLE numbers",
+                    "UPDATE numbers SET id = 8");
+            waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT history_bytes > 0 FROM gangway.table_history"))
+                    .containsExactly("t"));
+            String survivor = cluster.findLeader();
+            cluster.killNode(survivor);
+
+            cluster.executeSql("DROP SNAPSHOT first");
+            cluster.executeSql("DROP TABLE numbers PURGE");
+            Thread.sleep(DELETION_DELAY);
+            cluster.stopCluster();
+            recoverCluster(cluster, survivor);
+
+            assertThat(cluster.queryRows("SELECT a.id, b.id FROM numbers FOR SNAPSHOT first a, numbers b"))
+                    .containsExactly("7|8");
         }
     }
 

@@ -2,6 +2,7 @@ package gangway.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import gangway.plan.catalog.QualifiedName;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,11 +40,17 @@ public record CatalogHistory(
     /** Returns the dropped tables that had {@code name}, starting with the latest drop. */
     public List<Long> listDroppedTableIds(QualifiedName name) {
         return tables.entrySet().stream()
-                .filter(entry -> entry.getValue().drop() instanceof TableHistory.Drop drop && name.equals(drop.name()))
+                .filter(entry -> entry.getValue().drop() != null
+                        && name.equals(entry.getValue().drop().name()))
                 .sorted(Comparator.comparingLong(
                         entry -> -requireNonNull(entry.getValue().drop()).timeMicros()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    public boolean hasSnapshotAt(long tableId, long timeMicros) {
+        return Iterables.any(
+                snapshots.values(), snapshot -> snapshot.timeMicros() == timeMicros && snapshot.hasTable(tableId));
     }
 
     public RetainedTimes getRetainedTimes(long tableId, long horizonMicros) {

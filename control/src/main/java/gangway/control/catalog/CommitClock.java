@@ -32,12 +32,11 @@ public record CommitClock(long startMicros, long timeMicros, long clusterTimeMil
         long leaderMicros = wallTimeMillis * 1000;
         long proposedMicros = proposal == null ? leaderMicros : proposal.timeMicros();
         long expectedMicros = isRunning() ? extrapolateMicros(newClusterTimeMillis) : leaderMicros;
+        long medianMicros = Math.clamp(
+                proposedMicros, Math.min(leaderMicros, expectedMicros), Math.max(leaderMicros, expectedMicros));
         long newTimeMicros = Math.max(
                 timeMicros + 1,
-                Math.clamp(
-                        proposedMicros,
-                        Math.min(leaderMicros, expectedMicros) - MAX_SKEW_MICROS,
-                        Math.max(leaderMicros, expectedMicros) + MAX_SKEW_MICROS));
+                Math.abs(proposedMicros - medianMicros) <= MAX_SKEW_MICROS ? proposedMicros : medianMicros);
         long uptimeMicros = proposal == null ? 0 : proposal.uptimeMicros();
         return new CommitClock(
                 isRunning() ? startMicros : newTimeMicros - 1 - uptimeMicros, newTimeMicros, newClusterTimeMillis);

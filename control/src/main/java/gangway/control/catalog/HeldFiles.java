@@ -79,8 +79,10 @@ record HeldFiles(CatalogDraft draft) {
     /** Ends the epochs whose files are lost with {@code group}, so that a read of their times fails. */
     void forgetGroup(PlacementGroup group) {
         for (long tableId : group.retainedWritesByTable().keySet()) {
-            if (draft.history.findTable(tableId) instanceof TableHistoryDraft history) {
-                history.epochs.removeIf(epoch -> epoch.table() instanceof Table table && table.groupId() == group.id());
+            TableHistoryDraft history = draft.history.findTable(tableId);
+            if (history != null) {
+                history.epochs.removeIf(
+                        epoch -> epoch.table() != null && epoch.table().groupId() == group.id());
                 history.changesFiles = true;
             }
         }

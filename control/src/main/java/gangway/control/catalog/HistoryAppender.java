@@ -34,7 +34,8 @@ record HistoryAppender(CatalogDraft draft, CatalogChange.AppendHistory append) {
             ShardPlacement placement =
                     draft.groups.getGroup(table.groupId()).shards().get(file.shard());
             Set<Integer> missingWorkers = durability.findMissingWorkers(file, placement);
-            if (durability.findViolation(file.shard(), placement, missingWorkers) instanceof SqlException violation) {
+            SqlException violation = durability.findViolation(file.shard(), placement, missingWorkers);
+            if (violation != null) {
                 throw violation;
             }
             new StorageEditor(draft).addMissingFile(table, file.shard(), write.writeId(), missingWorkers);

@@ -92,13 +92,15 @@ final class HistoryDraft {
     }
 
     void recordTruncation(Table table) {
-        if (!table.writes().isEmpty() && findTable(table.getId()) instanceof TableHistoryDraft history) {
+        TableHistoryDraft history = table.writes().isEmpty() ? null : findTable(table.getId());
+        if (history != null) {
             history.endsEpoch = true;
         }
     }
 
     void recordDrop(Table table) {
-        if (findTable(table.getId(), table) instanceof TableHistoryDraft history) {
+        TableHistoryDraft history = findTable(table.getId(), table);
+        if (history != null) {
             history.endsEpoch = true;
             history.drop = new TableHistory.Drop(timeMicros, table.definition().name(), table.attributes());
         }
@@ -114,7 +116,8 @@ final class HistoryDraft {
             deletedRowCount += file.deletedRowCount();
         }
         if (!isCompaction) {
-            if (deletedRowCount > 0 && findTable(table.getId()) instanceof TableHistoryDraft history) {
+            TableHistoryDraft history = deletedRowCount > 0 ? findTable(table.getId()) : null;
+            if (history != null) {
                 history.lastDeletionMicros = timeMicros;
                 history.replaceLastEpoch(history.epochs
                         .getLast()
@@ -125,14 +128,16 @@ final class HistoryDraft {
         Map<Long, BitSet> shardsByWriteId = WriteSet.findReplacedShards(files);
         long minTimeMicros = timeMicros;
         for (Write input : table.writes().getContents().writes()) {
-            if (shardsByWriteId.get(input.writeId()) instanceof BitSet shards) {
+            BitSet shards = shardsByWriteId.get(input.writeId());
+            if (shards != null) {
                 minTimeMicros = Math.min(minTimeMicros, input.timeMicros());
                 deletedRowCount -= shards.stream()
                         .mapToLong(shard -> input.getPart(shard).segment().deletedRowCount())
                         .sum();
             }
         }
-        if (findTable(table.getId()) instanceof TableHistoryDraft history) {
+        TableHistoryDraft history = findTable(table.getId());
+        if (history != null) {
             history.changesFiles = true;
             history.discardsRows |= deletedRowCount < 0;
         }

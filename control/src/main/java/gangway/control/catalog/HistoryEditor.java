@@ -63,8 +63,8 @@ record HistoryEditor(CatalogDraft draft) {
         });
         for (long tableId : tableIds) {
             editTable(tableId, table -> {
-                if (table.drop instanceof TableHistory.Drop drop
-                        && drop.attributes().namesRole(team)) {
+                TableHistory.Drop drop = table.drop;
+                if (drop != null && drop.attributes().namesRole(team)) {
                     table.owner = table.owner.equals(team) ? User.ADMINISTRATOR_NAME : table.owner;
                     table.drop = new TableHistory.Drop(
                             drop.timeMicros(),
@@ -79,7 +79,8 @@ record HistoryEditor(CatalogDraft draft) {
     }
 
     private void editTable(long tableId, Consumer<TableHistoryDraft> edit) {
-        if (draft.history.findTable(tableId) instanceof TableHistoryDraft table) {
+        TableHistoryDraft table = draft.history.findTable(tableId);
+        if (table != null) {
             edit.accept(table);
         }
     }
@@ -173,7 +174,8 @@ record HistoryEditor(CatalogDraft draft) {
         for (String schema : create.schemas()) {
             new DefinitionEditor(draft).requireSchema(schema);
             for (long relationId : draft.getRelationIdsInSchema(schema).values()) {
-                if (draft.tables.get(relationId) instanceof Table table) {
+                Table table = draft.tables.get(relationId);
+                if (table != null) {
                     tables.add(table);
                 }
             }

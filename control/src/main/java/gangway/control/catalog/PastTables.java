@@ -33,10 +33,12 @@ public final class PastTables {
             WriteSet tableWrites, @Nullable WriteSet historyWrites, long timeMicros) {}
 
     /** The statements that read one snapshot thereby share the summaries of its shards. */
-    private final Cache<VersionKey, WriteSet> versions = CacheBuilder.newBuilder()
+    private static final Cache<VersionKey, WriteSet> VERSIONS = CacheBuilder.newBuilder()
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .softValues()
             .build();
+
+    private PastTables() {}
 
     /** The history that has one time of a table, and the table whose files hold its rows. */
     public record Version(TableHistory history, Epoch epoch, Table table) {}
@@ -53,8 +55,7 @@ public final class PastTables {
         }
         Epoch epoch = history == null ? null : history.findEpoch(timeMicros);
         if (history == null
-                || (timeMicros < history.horizonMicros()
-                        && histories.getRetainedTimes(tableId, 0).countSnapshots(timeMicros, timeMicros + 1) == 0)) {
+                || (timeMicros < history.horizonMicros() && !histories.hasSnapshotAt(tableId, timeMicros))) {
             throw createError(name, timeMicros, "that version is no longer kept");
         }
         if (epoch == null) {
@@ -108,7 +109,10 @@ public final class PastTables {
     }
 
     /** Returns {@code catalog} with a table for each of {@code pastTables}, whose files are those of the committed {@code source}. */
-    public Catalog addTables(Catalog catalog, Catalog source, Collection<PastTable> pastTables) {
+    public static Catalog addTables(Catalog catalog, Catalog source, Collection<PastTable> pastTables) {
+        if (pastTables.isEmpty()) {
+            return catalog;
+        }
         PMap<Long, Table> tables = PersistentMaps.toSortedMap(catalog.tables());
         PMap<Long, PlacementGroup> groups = PersistentMaps.toSortedMap(catalog.groups());
         for (PastTable past : pastTables) {
@@ -116,7 +120,7 @@ public final class PastTables {
                     findVersion(source, past.tableId(), past.definition().name(), past.timeMicros());
             Table stored = version.table();
             WriteSet historyWrites = version.epoch().deletedRows().writes();
-            WriteSet writes = versions.asMap()
+            WriteSet writes = VERSIONS.asMap()
                     .computeIfAbsent(
                             new VersionKey(
                                     stored.writes(), historyWrites.isEmpty() ? null : historyWrites, past.timeMicros()),

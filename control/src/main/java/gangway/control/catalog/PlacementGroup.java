@@ -36,7 +36,7 @@ public record PlacementGroup(
     }
 
     /** Returns whether the only shard belongs on every worker. */
-    boolean isReplicated() {
+    public boolean isReplicated() {
         return id == REPLICATED_GROUP_ID;
     }
 

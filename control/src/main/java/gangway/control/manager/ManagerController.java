@@ -139,6 +139,7 @@ public final class ManagerController {
                         sender, report, context.state.getCatalog().workers(), nowMillis);
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
+            case ManagerMessage.SpaceShortage shortage -> workerMonitor.onSpaceShortage(shortage, timeMillis);
         }
         return drainMessages();
     }

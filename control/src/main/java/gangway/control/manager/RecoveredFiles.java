@@ -5,7 +5,10 @@ import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
+import gangway.control.catalog.RetainedWrite;
 import gangway.control.catalog.ShardPlacement;
+import gangway.control.catalog.StoredTable;
+import gangway.control.catalog.StoredWrite;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.Write;
@@ -62,17 +65,18 @@ final class RecoveredFiles {
         Decision decision = new Decision(new ArrayList<>(), new LinkedHashSet<>());
         boolean releasesUnlistedFiles = !strayFiles.isEmpty() && verifyRecoveredFiles(catalog);
         for (FileId file : strayFiles) {
-            Table table = catalog.tables().get(file.tableId());
-            Write write = table == null ? null : findWrite(table, file);
+            StoredTable table = Iterables.find(
+                    StoredTable.listViews(catalog, file.tableId()), view -> findWrite(view, file) != null, null);
+            StoredWrite write = table == null ? null : findWrite(table, file);
             if (table == null || write == null) {
                 if (releasesUnlistedFiles) {
                     decision.releasedFiles().add(file);
                 }
                 continue;
             }
-            ShardPlacement placement = catalog.getPlacement(table).get(file.shard());
+            ShardPlacement placement = table.group().shards().get(file.shard());
             List<Worker> holders = placement.assignments().stream()
-                    .filter(assignment -> assignment.hasFile(table.getId(), write))
+                    .filter(assignment -> assignment.hasFile(table.id(), write))
                     .map(Assignment::workerIndex)
                     .map(catalog::getWorker)
                     .filter(Worker::isAlive)
@@ -85,10 +89,10 @@ final class RecoveredFiles {
             } else if ((holders.isEmpty()
                             || (deadIndex >= 0 && catalog.getWorker(workerIndex).isActive()))
                     && placement.findAssignment(workerIndex) == null
-                    && !table.definition().isReplicated()) {
+                    && !table.group().isReplicated()) {
                 assigned.remove(/* index */ Math.max(0, deadIndex));
                 assigned.add(workerIndex);
-                decision.moves().add(new CatalogChange.AssignShard(table.groupId(), file.shard(), assigned));
+                decision.moves().add(new CatalogChange.AssignShard(table.group().id(), file.shard(), assigned));
             }
         }
         return decision;
@@ -131,8 +135,12 @@ final class RecoveredFiles {
                 && comparison.stateIndex() >= LostWrites.getRecoveryIndex(context.state.listLostWrites());
     }
 
-    private static @Nullable Write findWrite(Table table, FileId file) {
+    /** Returns the write of a file that the table or its history lists. No reader from before the recovery needs any other. */
+    private static @Nullable StoredWrite findWrite(StoredTable table, FileId file) {
         return Iterables.find(
-                table.writes().listWrites(file.shard()), write -> write.writeId() == file.writeId(), null);
+                table.listWrites(file.shard()),
+                write -> write.writeId() == file.writeId()
+                        && !(write instanceof RetainedWrite removed && !removed.isHeld()),
+                null);
     }
 }

@@ -15,6 +15,9 @@ final class RetentionMonitor {
     private static final long CHECK_INTERVAL_MILLIS = 1_000;
     private static final int MAX_RELEASED_TABLE_COUNT = 1024;
 
+    /** The workers need about this long to delete the files that a round has freed, and to notice the space. */
+    private static final long SHORTAGE_INTERVAL_MILLIS = 3_000;
+
     private final ManagerContext context;
     private final LogEndTracker logEnds;
     private long nextCheckAtMillis = Long.MIN_VALUE;
@@ -23,10 +26,16 @@ final class RetentionMonitor {
     private @Nullable CommitClock observedClock;
 
     private long observedAtMillis;
+    private long nextShortageAtMillis = Long.MIN_VALUE;
+    private boolean isShortOfSpace;
 
     RetentionMonitor(ManagerContext context) {
         this.context = context;
         logEnds = new LogEndTracker(context);
+    }
+
+    void onSpaceShortage(long timeMillis) {
+        isShortOfSpace |= timeMillis >= nextShortageAtMillis;
     }
 
     /** Returns the changes that the leader proposes now. */
@@ -48,7 +57,11 @@ final class RetentionMonitor {
             changes.add(new CatalogChange.ReleaseFiles(tableIds, pins));
         }
         changes.addAll(new HistoryExpiry(context.state.getCatalog(), context.warnings)
-                .planExpiry(estimateNowMicros(timeMillis), /* isShortOfSpace= */ false));
+                .planExpiry(estimateNowMicros(timeMillis), isShortOfSpace));
+        if (isShortOfSpace) {
+            isShortOfSpace = false;
+            nextShortageAtMillis = timeMillis + SHORTAGE_INTERVAL_MILLIS;
+        }
         return changes;
     }
 

@@ -97,6 +97,13 @@ final class WorkerMonitor {
         }
     }
 
+    void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
+        Worker worker = context.state.findWorker(shortage.workerName());
+        if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
+            retention.onSpaceShortage(timeMillis);
+        }
+    }
+
     /** A killed process closes its connections, which is seconds faster than a timeout. A heartbeat reverts a mistake. */
     void onConnectionLost(String address) {
         markDead(worker -> worker.getAddress().equals(address), _ -> "its connection was lost");

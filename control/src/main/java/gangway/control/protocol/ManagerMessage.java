@@ -17,7 +17,8 @@ public sealed interface ManagerMessage
                 ManagerMessage.CatalogRequest,
                 ManagerMessage.Heartbeat,
                 ManagerMessage.HealthReport,
-                ManagerMessage.StorageReport {
+                ManagerMessage.StorageReport,
+                ManagerMessage.SpaceShortage {
 
     /**
      * Registers a coordinator or renews its lease.
@@ -112,4 +113,7 @@ public sealed interface ManagerMessage
             return isStopping || isDiskStalled || !unreachableWorkers.isEmpty() || !slowWorkers.isEmpty();
         }
     }
+
+    /** A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history. */
+    record SpaceShortage(String workerName, long bootId) implements ManagerMessage {}
 }

@@ -113,7 +113,8 @@ final class PrivilegeChanges {
         for (String keyword : statement.privileges()) {
             Set<Privilege> matches = Sets.filter(
                     applicablePrivileges,
-                    privilege -> keyword.equals("all") || Ascii.equalsIgnoreCase(keyword, privilege.name()));
+                    privilege -> (keyword.equals("all") && !(statement.isGrant() && privilege == Privilege.HISTORY))
+                            || Ascii.equalsIgnoreCase(keyword, privilege.name()));
             if (matches.isEmpty()) {
                 throw SqlException.createUnsupported(
                         "privilege %s on a %s".formatted(Ascii.toUpperCase(keyword), isSchema ? "schema" : "table"));

@@ -1,8 +1,6 @@
 package gangway.coordinator.administration;
 
 import com.google.common.base.Ascii;
-import gangway.columnar.DataType;
-import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -13,13 +11,9 @@ import gangway.control.catalog.TeamSettings;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.SettingValue;
-import gangway.expression.SessionValues;
-import gangway.expression.text.TextCodec;
 import gangway.node.options.ByteSizeConverter;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.Option;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -76,7 +70,7 @@ public final class TeamChanges {
             switch (option.name()) {
                 case "thread_limit" -> threadLimit = value.parseInteger(0, Integer.MAX_VALUE);
                 case "weight" -> weight = value.parseDouble();
-                case "max_run_time" -> maxRunTimeMillis = parseIntervalMillis(value.text());
+                case "max_run_time" -> maxRunTimeMillis = value.parseIntervalMillis();
                 case "max_queued_count" -> maxQueuedCount = value.parseInteger(0, Integer.MAX_VALUE);
                 case "storage_limit" -> storageLimitBytes = parseStorageLimit(value.text());
                 case "queue_order" ->
@@ -103,13 +97,5 @@ public final class TeamChanges {
                     "storage_limit must be a size such as '500GB', or 'unlimited', got \"%s\"".formatted(text),
                     exception);
         }
-    }
-
-    private static long parseIntervalMillis(String text) {
-        Interval interval = (Interval)
-                TextCodec.forType(DataType.INTERVAL, SessionValues.DEFAULT).parseValue(text);
-        return Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())
-                .plus(interval.micros(), ChronoUnit.MICROS)
-                .toMillis();
     }
 }

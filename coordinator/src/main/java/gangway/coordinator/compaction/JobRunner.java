@@ -153,7 +153,8 @@ final class JobRunner {
         CatalogChange.AppendWrite write =
                 (CatalogChange.AppendWrite) result.changes().getFirst();
         Catalog catalog = controlPlane.getCatalog();
-        if (WriteValidator.findDurabilityViolation(catalog, write) instanceof SqlException violation) {
+        SqlException violation = WriteValidator.findDurabilityViolation(catalog, write);
+        if (violation != null) {
             controlPlane.abortWrites(result.writeIds(), violation.getError());
             throw violation;
         }

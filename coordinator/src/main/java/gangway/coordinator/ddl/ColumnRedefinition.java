@@ -141,7 +141,7 @@ final class ColumnRedefinition {
         return oldType.equals(newType) || (isSameFamily && isWider);
     }
 
-    private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
+    static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
         if (table.distribution()
                 .listShardColumnIds()
                 .contains(table.columns().get(columnIndex).id())) {

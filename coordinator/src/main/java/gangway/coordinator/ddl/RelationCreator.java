@@ -26,6 +26,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.PreparedQuery;
 import gangway.sql.analysis.StoredTexts;
+import gangway.sql.syntax.Option;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -213,13 +214,19 @@ public final class RelationCreator {
                 allocateRelationId(),
                 name,
                 List.copyOf(columns),
-                TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
+                TableDefinitions.createDistribution(
+                        layout.withoutOption(HistoryStatements.RETENTION_OPTION), columns, view.getCatalog()));
         if (!layout.clusterItems().isEmpty()) {
             table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
         }
         StorageLimits.checkCanOwnTables(transaction.getCatalog(), owner);
         transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
         grantDefaultPrivileges(name, table.id());
+        for (Option option : layout.options()) {
+            if (option.name().equals(HistoryStatements.RETENTION_OPTION)) {
+                new HistoryStatements(session).setRetention(table, option);
+            }
+        }
         if (layout.dropsOnCommit()) {
             if (!CatalogView.isTemporarySchema(name.schema())) {
                 throw new SqlException(

@@ -130,15 +130,20 @@ final class RelationEditor {
             }
 
             case AlterAction.SetDistribution _ -> throw SqlException.createUnsupported("a layout change of a view");
-            case AlterAction.SetOptions(List<Option> options) ->
-                throw SqlText.createError(
-                        SqlState.INVALID_PARAMETER_VALUE,
-                        "unrecognized parameter \"%s\""
-                                .formatted(options.getFirst().name()),
-                        options.getFirst().position());
+            case AlterAction.SetOptions(List<Option> options) -> options.forEach(option -> setOption(relation, option));
             case AlterAction.AddConstraint add ->
                 TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
         }
+    }
+
+    private void setOption(Relation relation, Option option) {
+        if (!option.name().equals(HistoryStatements.RETENTION_OPTION)) {
+            throw SqlText.createError(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "unrecognized parameter \"%s\"".formatted(option.name()),
+                    option.position());
+        }
+        new HistoryStatements(session).setRetention(requireTable(relation), option);
     }
 
     private void renameRelation(CatalogView view, Relation relation, QualifiedName newName) {
@@ -249,7 +254,7 @@ final class RelationEditor {
         setColumns(table, columns);
     }
 
-    private TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns) {
+    TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns) {
         TableDefinitions.checkColumns(columns);
         TableDefinition newTable = table.applyLayout(columns, ClusterKeys.carryKeys(table, columns));
         transaction.addChange(new CatalogChange.AlterTable(newTable));

@@ -25,7 +25,10 @@ import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SchemaStatement.ObjectKind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement that defines schemas, tables or views. */
@@ -59,6 +62,8 @@ public final class SchemaStatements {
             case SchemaStatement.Drop drop -> dropObjects(drop);
             case SchemaStatement.Alter alter -> alterObject(alter);
             case SchemaStatement.Truncate truncate -> truncateTables(truncate);
+            case SchemaStatement.HistoryStatement history ->
+                new HistoryStatements(session).executeStatement(history, queries);
             case SchemaStatement.Comment comment -> setComment(comment);
             case SchemaStatement.Maintain maintain -> new TableMaintenance(session, queries).maintainTables(maintain);
         };
@@ -118,13 +123,34 @@ public final class SchemaStatements {
             statement.names().forEach(name -> dropSchema(name.getName(), statement));
         } else {
             CatalogView view = session.getCatalogView();
-            var names = statement.names().stream()
+            HistoryStatements history = new HistoryStatements(session);
+            Set<Long> purgedIds = new TreeSet<>();
+            List<ObjectName> existingNames = new ArrayList<>();
+            for (ObjectName name : statement.names()) {
+                Relation relation = view.searchRelation(name);
+                if (statement.isPurge() && relation instanceof TableDefinition table) {
+                    purgedIds.add(table.id());
+                }
+                List<Long> droppedIds = statement.isPurge()
+                        ? history.listDroppedTableIds(
+                                relation == null
+                                        ? name
+                                        : new ObjectName(
+                                                List.of(relation.name().schema(), name.getName()), name.position()))
+                        : List.of();
+                purgedIds.addAll(droppedIds);
+                if (relation != null || droppedIds.isEmpty()) {
+                    existingNames.add(name);
+                }
+            }
+            var names = existingNames.stream()
                     .filter(name -> !skipIfMissing(view, statement.kind(), name, statement.ifExists()))
                     .map(name ->
                             requireOwnedRelation(view, statement.kind(), name).name())
                     .collect(ImmutableSet.toImmutableSet());
             DropPlanner.planRelationDrops(view.getCatalog(), names, statement.isCascade())
                     .forEach(transaction::addChange);
+            purgedIds.forEach(tableId -> transaction.addChange(new CatalogChange.EraseHistory(tableId)));
         }
         return "DROP " + statement.kind();
     }

@@ -8,7 +8,6 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
-import gangway.control.catalog.TableHistory;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
@@ -77,6 +76,7 @@ final class TableMaintenance {
     }
 
     private void analyzeTable(TableDefinition table, boolean skipsDroppedTable) {
+        session.getCatalogView().requireOutsideSnapshot(table);
         TableDefinition current = table;
         for (int attempt = 1; current != null; attempt++) {
             try {
@@ -128,9 +128,10 @@ final class TableMaintenance {
         Set<QualifiedName> names = Set.copyOf(Lists.transform(tables, TableDefinition::name));
         return List.copyOf(Maps.filterValues(
                         view.getCatalog().history().tables(),
-                        history -> history.drop() instanceof TableHistory.Drop drop
+                        history -> history.drop() != null
                                 && view.getAccess().identity().canActFor(history.owner())
-                                && (statement.tables().isEmpty() || names.contains(drop.name())))
+                                && (statement.tables().isEmpty()
+                                        || names.contains(history.drop().name())))
                 .keySet());
     }
 

@@ -180,7 +180,7 @@ final class AttemptRunner implements Attempt.Listener {
     private boolean hasBetterPlan(Attempt attempt) {
         QuerySpecification specification = statement.getSpecification();
         try {
-            Catalog catalog = specification.applyTransaction(statement.getCatalog());
+            Catalog catalog = specification.createLayout(statement.getCatalog());
             return statement.getPlans().hasBetterPlan(attempt.getPlan(), catalog)
                     && requireNonNull(splits).canContinue(attempt.getPlan(), catalog)
                     && specification.authorization().checkStatement(catalog);

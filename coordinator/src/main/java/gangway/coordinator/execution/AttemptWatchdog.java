@@ -88,7 +88,7 @@ final class AttemptWatchdog {
             }
             return requiresStalledReplica(attempt.getCatalog())
                             && !requiresStalledReplica(
-                                    statement.getSpecification().applyTransaction(statement.getCatalog()))
+                                    statement.getSpecification().createLayout(statement.getCatalog()))
                     ? StallPolicy.Stall.REPLICA
                     : null;
         } catch (SqlException _) {

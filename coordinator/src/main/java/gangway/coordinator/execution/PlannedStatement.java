@@ -147,7 +147,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
         if (specification.work() instanceof QuerySpecification.LocalWork work) {
             return new RunLocally(work);
         }
-        Catalog catalog = specification.applyTransaction(committedCatalog);
+        Catalog catalog = specification.createLayout(committedCatalog);
         DistributedPlan plan = isPlanDiscarded || isOutdated
                 ? getPlans().restorePlan(catalog, grant.vector())
                 : getPlans().selectPlan(catalog, grant.vector());
@@ -194,7 +194,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
             return Demand.fromVector(ResourceVector.EMPTY);
         }
         Catalog committedCatalog = getCatalog();
-        Catalog catalog = specification.applyTransaction(committedCatalog);
+        Catalog catalog = specification.createLayout(committedCatalog);
         DistributedPlan plan = plans.createPlan(catalog);
         if (!constraints.allowsWrite(catalog, getWrittenTableId(plan))) {
             discardSchemaChange();

@@ -8,6 +8,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
@@ -18,6 +19,7 @@ import gangway.coordinator.security.Identity;
 import gangway.expression.SessionValues;
 import gangway.node.spool.SpoolSpace;
 import gangway.plan.DistributedPlan;
+import gangway.plan.catalog.PastTable;
 import gangway.planner.ExecutionTarget;
 import gangway.rpc.query.HistoryScan;
 import gangway.sql.analysis.OutputColumn;
@@ -181,6 +183,17 @@ public record QuerySpecification(
         return transaction.overlay().apply(transaction.selectBase(catalog), transaction.changes());
     }
 
+    /** Like {@link #applyTransaction}, with the past tables that the statement reads, so that it can be planned. */
+    Catalog createLayout(Catalog committedCatalog) {
+        return PastTables.addTables(applyTransaction(committedCatalog), committedCatalog, listPastTables());
+    }
+
+    private List<PastTable> listPastTables() {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof StatementPlanner planner
+                ? planner.query().getPastTables()
+                : List.of();
+    }
+
     /** Calls {@link Authorization#checkStatement} on the transaction's view of {@code committedCatalog}. */
     boolean checkAuthorization(Catalog committedCatalog) {
         return authorization.checkStatement(applyTransaction(committedCatalog));
@@ -225,6 +238,11 @@ public record QuerySpecification(
     /** Returns null for a read of the current rows of the planned table {@code tableId}. */
     @Nullable
     HistoryScan findHistoryScan(long tableId) {
+        for (PastTable past : listPastTables()) {
+            if (past.definition().id() == tableId) {
+                return new HistoryScan.PastRead(past.tableId(), past.timeMicros());
+            }
+        }
         return work instanceof DistributedWork distributed && distributed.planner() instanceof CompactionPlanner planner
                 ? planner.history()
                 : null;

@@ -8,16 +8,18 @@ import gangway.columnar.SqlState;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.SettingValue;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Parses the body of {@code POST /v1/queries}. */
 final class SubmissionParser {
     private static final int MAX_REQUEST_ID_LENGTH = 256;
-    private static final Set<String> FIELD_NAMES = Set.of("sql", "request_id", "priority");
+    private static final Set<String> FIELD_NAMES = Set.of("sql", "request_id", "priority", "snapshot");
 
     private SubmissionParser() {}
 
@@ -28,7 +30,7 @@ final class SubmissionParser {
             checkField(
                     FIELD_NAMES.contains(name),
                     name,
-                    "is unknown; the fields are \"sql\", \"request_id\" and \"priority\"");
+                    "is unknown; the fields are \"sql\", \"request_id\", \"priority\" and \"snapshot\"");
         }
         String sql = readText(fields, "sql");
         checkField(sql != null, "sql", "is required");
@@ -37,14 +39,22 @@ final class SubmissionParser {
                 requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH,
                 "request_id",
                 "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
+        Map<String, String> settings = new TreeMap<>();
         Priority priority = readPriority(fields);
+        if (priority != null) {
+            settings.put(Priority.SETTING, priority.getSqlName());
+        }
+        String snapshot = readText(fields, "snapshot");
+        if (snapshot != null) {
+            settings.put(Setting.SNAPSHOT.getSqlName(), snapshot);
+        }
         return QueryRequest.createSessionless(
                         identity.team(),
                         identity.userName(),
                         "http",
                         requestId,
                         requireNonNull(sql),
-                        priority == null ? Map.of() : Map.of(Priority.SETTING, priority.getSqlName()),
+                        settings,
                         /* isDetached= */ true)
                 .withUser(identity.userId(), identity.isAdministrator());
     }

@@ -89,6 +89,11 @@ final class InformationSchemaRows {
                                 .entrySet()
                                 .stream()
                                 .flatMap(grant -> grant.getValue().stream()
+                                        // PostgreSQL lists no such privilege for an owner.
+                                        .filter(privilege -> privilege != Privilege.HISTORY
+                                                || !grant.getKey()
+                                                        .equals(entry.attributes()
+                                                                .owner()))
                                         .map(privilege -> identifyRelation(entry)
                                                 .set(
                                                         "grantor",

@@ -1,7 +1,7 @@
 package gangway.coordinator.pgcatalog;
 
 import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
-import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
+import static gangway.coordinator.security.DefaultPrivileges.STANDARD_TABLE_PRIVILEGES;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -44,7 +44,7 @@ final class RelationRows {
         return objects.listSchemas().flatMap(schema -> {
             ObjectAttributes attributes = objects.getSchemaAttributes(schema);
             return Stream.of(formatItems(
-                            DefaultPrivileges.filterGrants(attributes, TABLE_PRIVILEGES), attributes.owner()))
+                            DefaultPrivileges.filterGrants(attributes, STANDARD_TABLE_PRIVILEGES), attributes.owner()))
                     .filter(accessList -> !accessList.isEmpty())
                     .map(accessList -> new CatalogRow()
                             .set("oid", Oids.getPartOid(Oids.getSchemaOid(schema), 0))
@@ -77,7 +77,7 @@ final class RelationRows {
                         .set(
                                 "relacl",
                                 columnNames.contains("relacl")
-                                        ? formatAccessList(entry.attributes(), TABLE_PRIVILEGES)
+                                        ? formatAccessList(entry.attributes(), STANDARD_TABLE_PRIVILEGES)
                                         : null)
                         .set(
                                 "reloptions",
@@ -302,7 +302,7 @@ final class RelationRows {
             case UPDATE -> "w";
             case DELETE -> "d";
             case TRUNCATE -> "D";
-            case HISTORY -> "h";
+            case HISTORY -> throw new IllegalArgumentException("PostgreSQL has no letter for HISTORY");
             case USAGE -> "U";
             case CREATE -> "C";
         };

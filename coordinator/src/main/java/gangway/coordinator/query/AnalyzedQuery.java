@@ -45,8 +45,8 @@ public record AnalyzedQuery(
                 .toList();
     }
 
-    public boolean isCurrent(CatalogView view) {
-        return searchPath.equals(view.getSearchPath()) && prepared.isCurrent(view);
+    public boolean isCurrent(PastResolver resolver) {
+        return searchPath.equals(resolver.view().getSearchPath()) && prepared.isCurrent(resolver);
     }
 
     public void checkPrivileges(CatalogView view) {
@@ -57,6 +57,9 @@ public record AnalyzedQuery(
                 && access.isOwner(relation));
         prepared.getReadRelations().stream().filter(needsPrivileges).forEach(access::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
+        if (target != null) {
+            view.requireOutsideSnapshot(target.table());
+        }
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
         }

@@ -82,7 +82,7 @@ public final class ExplainStatement {
     }
 
     private List<String> describePlan(QueryInvocation invocation) {
-        Catalog catalog = invocation.view().getCatalog();
+        Catalog catalog = QueryInvocation.createLayout(session, invocation.view(), invocation.query());
         ExecutablePlan plan = invocation.bound().findLocalPlan();
         if (plan == null) {
             AccessControl access = invocation.view().getAccess();

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.PastTables;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
@@ -13,6 +15,7 @@ import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.result.ResultSource;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
+import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Settings;
 import gangway.coordinator.system.SystemTables;
 import gangway.engine.vector.BatchSizes;
@@ -33,7 +36,15 @@ public record QueryInvocation(
         CatalogView view,
         EvaluationContext context,
         BoundQuery bound,
-        SessionMemory memory) {
+        SessionState session) {
+    /** Returns the catalog of {@code view} with the past tables of {@code query}. */
+    static Catalog createLayout(SessionState session, CatalogView view, AnalyzedQuery query) {
+        return PastTables.addTables(
+                view.getCatalog(),
+                session.getServices().getControlPlane().getCatalog(),
+                query.prepared().getPastTables());
+    }
+
     /** Returns the tables that the statement reads or writes, including those that its plan does not need. */
     List<TableDefinition> listUsedTables() {
         List<Relation> relations = new ArrayList<>(query.prepared().getReadRelations());
@@ -45,12 +56,15 @@ public record QueryInvocation(
     }
 
     public List<ResultSource.ReadRelation> describeReadRelations() {
-        return ResultSource.describeRelations(view.getAccess(), query.prepared().getReadRelations());
+        return ResultSource.describeRelations(
+                view.getAccess(),
+                query.prepared().getReadRelations(),
+                query.prepared().getPastTables());
     }
 
     /** Returns whether the binding holds in {@code newView}. One with catalog rows or catalog functions' values never does. */
     public boolean isCurrent(CatalogView newView) {
-        return query.isCurrent(newView) && !readsCatalog();
+        return query.isCurrent(new PastResolver(session, newView, context, parameters)) && !readsCatalog();
     }
 
     private boolean readsCatalog() {
@@ -97,7 +111,7 @@ public record QueryInvocation(
 
     /** The insert buffer copies {@code rows} into growing arrays, and a flush copies them again. */
     SessionMemory.Allocation reserveInsertMemory(Batch rows) {
-        return memory.openAllocation().resize(5 * BatchSizes.estimateValueBytes(rows));
+        return session.getMemory().openAllocation().resize(5 * BatchSizes.estimateValueBytes(rows));
     }
 
     QuerySpecification.Work createDistributedWork(Settings settings) {
@@ -108,7 +122,7 @@ public record QueryInvocation(
 
     Batch runLocalPlan(LocalPlan plan) {
         return query.literalRows() != null
-                ? query.literalRows().completeRows(context, memory)
-                : LocalExecution.runPlan(plan, view.createScanRequest(), context, memory);
+                ? query.literalRows().completeRows(context, session.getMemory())
+                : LocalExecution.runPlan(plan, view.createScanRequest(), context, session.getMemory());
     }
 }

@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRunner {
 
     /** The SQLSTATE classes that an old definition can cause. Even 42601 can: an INSERT may fill a new column. */
-    private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES = ImmutableSet.of("0A", "22", "3F", "42");
+    private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES =
+            ImmutableSet.of("0A", "22", "3F", "40", "42", "72");
 
     private final SessionState session;
     private final SessionDirectory directory;
@@ -65,6 +66,11 @@ public final class QueryRunner {
         return new StatementContext(session, directory, view);
     }
 
+    /** Returns the resolver of a statement that is not bound yet. */
+    public PastResolver createResolver(CatalogView view) {
+        return new PastResolver(session, view, createContext(view), null);
+    }
+
     public AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes) {
         return analyzeQuery(sql, parameterTypes, null);
     }
@@ -72,21 +78,21 @@ public final class QueryRunner {
     /** Throws 40001, as does any later analysis of the statement, if the columns of {@code tableSource} have changed. */
     public AnalyzedQuery analyzeQuery(
             String sql, List<DataType> parameterTypes, AnalyzedQuery.@Nullable TableSource tableSource) {
-        return retryWithFreshCatalog(view -> analyzeQuery(sql, parameterTypes, tableSource, view));
+        return retryWithFreshCatalog(view -> analyzeQuery(sql, parameterTypes, tableSource, createResolver(view)));
     }
 
     private AnalyzedQuery analyzeQuery(
             String sql,
             List<DataType> parameterTypes,
             AnalyzedQuery.@Nullable TableSource tableSource,
-            CatalogView view) {
-        List<String> searchPath = view.getSearchPath();
+            PastResolver resolver) {
+        List<String> searchPath = resolver.view().getSearchPath();
         Planner planner = session.getServices().planner();
-        EvaluationContext context = createContext(view);
+        EvaluationContext context = resolver.context();
         if (tableSource != null
                 && !OutputColumn.haveSameNamesAndTypes(
                         tableSource.columns(),
-                        planner.prepareQuery(tableSource.sql(), parameterTypes, view, searchPath, context)
+                        planner.prepareQuery(tableSource.sql(), parameterTypes, resolver, searchPath, context)
                                 .getColumns())) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
@@ -95,7 +101,7 @@ public final class QueryRunner {
         LiteralInsert insert = LiteralInsert.scanStatement(sql);
         if (insert != null) {
             PreparedQuery firstRow =
-                    planner.prepareQuery(insert.firstRowSql(), parameterTypes, view, searchPath, context);
+                    planner.prepareQuery(insert.firstRowSql(), parameterTypes, resolver, searchPath, context);
             LiteralRows rows = LiteralRows.convertValues(
                     insert, requireNonNull(firstRow.findWriteTarget()).table(), context);
             if (rows != null) {
@@ -104,7 +110,7 @@ public final class QueryRunner {
         }
         return new AnalyzedQuery(
                 sql,
-                planner.prepareQuery(sql, parameterTypes, view, searchPath, context),
+                planner.prepareQuery(sql, parameterTypes, resolver, searchPath, context),
                 searchPath,
                 null,
                 tableSource,
@@ -123,7 +129,9 @@ public final class QueryRunner {
             return query;
         }
         session.synchronizeCatalog();
-        return query.isCurrent(session.getCatalogView()) ? query : analyzeQuery(query.sql(), parameterTypes);
+        return query.isCurrent(createResolver(session.getCatalogView()))
+                ? query
+                : analyzeQuery(query.sql(), parameterTypes);
     }
 
     /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */
@@ -152,20 +160,21 @@ public final class QueryRunner {
     }
 
     private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView view) {
-        AnalyzedQuery currentQuery = query.isCurrent(view)
+        EvaluationContext context = createContext(view);
+        PastResolver resolver = new PastResolver(session, view, context, parameters);
+        AnalyzedQuery currentQuery = query.isCurrent(resolver)
                 ? query
-                : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), query.tableSource(), view)
+                : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), query.tableSource(), resolver)
                         .withMaintenance(query.isMaintenance());
         currentQuery.checkPrivileges(view);
-        EvaluationContext context = createContext(view);
         BoundQuery bound = currentQuery
                 .prepared()
                 .bindParameters(
                         parameters,
                         context,
-                        view.getCatalog(),
+                        QueryInvocation.createLayout(session, view, currentQuery),
                         table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
-        return new QueryInvocation(currentQuery, parameters, view, context, bound, session.getMemory());
+        return new QueryInvocation(currentQuery, parameters, view, context, bound, session);
     }
 
     /** Runs {@code action} once more, with a synchronized catalog, if it fails on a name, a type or a privilege. */

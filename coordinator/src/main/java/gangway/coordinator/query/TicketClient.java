@@ -130,6 +130,7 @@ final class TicketClient {
     /** Submits a write of rows that come from the coordinator. */
     QueryHandle submitInput(String sql, TableDefinition table, QuerySpecification.Work work) {
         CatalogView view = session.getCatalogView();
+        view.requireOutsideSnapshot(table);
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
                 createRequest(view, sql, List.of(), List.of(), null),

@@ -2,9 +2,12 @@ package gangway.coordinator.result;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.TableHistory;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.LinkedHashSet;
@@ -16,15 +19,24 @@ import org.jspecify.annotations.Nullable;
 /** Who computed a result, and from which relations. Every copy of the result has it, and every read is checked against it. */
 public record ResultSource(Identity submitter, List<ReadRelation> relations) {
     /** {@code isOwned} tells whether the submitter could act for the relation's owner. */
-    public record ReadRelation(long relationId, boolean isOwned) {}
+    public record ReadRelation(long relationId, boolean isOwned, boolean isPast) {}
 
     /**
      * Describes the stored relations among {@code relations}, which a statement names and {@code access} has resolved. It adds
      * those that the submitter's own views read, since the submitter can drop or replace such a view after a {@code REVOKE}.
      */
-    public static List<ReadRelation> describeRelations(AccessControl access, List<Relation> relations) {
+    public static List<ReadRelation> describeRelations(
+            AccessControl access, List<Relation> relations, List<PastTable> pastTables) {
         Set<ReadRelation> descriptions = new LinkedHashSet<>();
         relations.forEach(relation -> addRelation(access, relation, descriptions));
+        for (PastTable past : pastTables) {
+            TableHistory history = access.catalog().history().tables().get(past.tableId());
+            TableDefinition table = access.catalog().findTable(past.tableId());
+            boolean isOwned = table != null
+                    ? access.isOwner(table)
+                    : history != null && access.identity().canActFor(history.owner());
+            descriptions.add(new ReadRelation(past.tableId(), isOwned, /* isPast= */ true));
+        }
         return List.copyOf(descriptions);
     }
 
@@ -33,7 +45,9 @@ public record ResultSource(Identity submitter, List<ReadRelation> relations) {
             return;
         }
         ReadRelation read = new ReadRelation(
-                Objects.requireNonNull(access.catalog().relationIds().get(relation.name())), access.isOwner(relation));
+                Objects.requireNonNull(access.catalog().relationIds().get(relation.name())),
+                access.isOwner(relation),
+                /* isPast= */ false);
         if (descriptions.add(read) && read.isOwned() && relation instanceof ViewDefinition view) {
             view.listReadDependencies()
                     .forEach(name -> addRelation(access, access.catalog().findRelation(name), descriptions));
@@ -50,7 +64,9 @@ public record ResultSource(Identity submitter, List<ReadRelation> relations) {
         }
         for (ReadRelation read : relations) {
             Relation relation = reader.catalog().findRelation(read.relationId());
-            if (relation != null) {
+            if (read.isPast() && relation instanceof TableDefinition table) {
+                reader.requireHistory(table);
+            } else if (relation != null) {
                 reader.requireReadable(relation);
             } else if (!read.isOwned()) {
                 // The privilege may have been revoked before the drop.

@@ -75,6 +75,19 @@ public record AccessControl(
         }
     }
 
+    /** Checks what a past read of {@code table} needs beside {@code SELECT}. */
+    public void requireHistory(TableDefinition table) {
+        if (!isOwner(table) && !isGranted(getAttributes(table), Privilege.HISTORY)) {
+            throw createPrivilegeError(describeRelation(table), Privilege.HISTORY);
+        }
+    }
+
+    /** Returns whether {@code attributes} of a table in {@code schema} grant past reads. */
+    public boolean canReadHistory(String schema, ObjectAttributes attributes) {
+        return isGranted(attributes, Privilege.HISTORY)
+                && (isOpenSchema(schema) || isGranted(attributes, Privilege.SELECT));
+    }
+
     public void requireSchemaPrivilege(String schema, Privilege privilege) {
         if (!hasSchemaPrivilege(schema, privilege)) {
             throw createPrivilegeError("schema " + schema, privilege);

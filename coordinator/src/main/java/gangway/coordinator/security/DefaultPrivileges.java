@@ -22,6 +22,10 @@ public final class DefaultPrivileges {
     public static final ImmutableSet<Privilege> TABLE_PRIVILEGES =
             Sets.immutableEnumSet(Sets.complementOf(SCHEMA_PRIVILEGES));
 
+    /** PostgreSQL's privileges, which {@code GRANT ALL} gives and its catalog shows. {@code HISTORY} has to be named. */
+    public static final ImmutableSet<Privilege> STANDARD_TABLE_PRIVILEGES =
+            Sets.immutableEnumSet(Sets.difference(TABLE_PRIVILEGES, Set.of(Privilege.HISTORY)));
+
     private DefaultPrivileges() {}
 
     /** Returns the grants for a relation that {@code team} has just created in {@code schema}. */

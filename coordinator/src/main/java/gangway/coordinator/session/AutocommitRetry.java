@@ -6,12 +6,15 @@ import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.query.PastResolver;
 import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.sql.syntax.DataStatement;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +32,15 @@ final class AutocommitRetry {
     private final SessionState session;
     private final Transaction transaction;
     private final TransactionControl transactionControl;
+    private final Function<CatalogView, PastResolver> createResolver;
     private @Nullable Write write;
     private int runCount;
 
-    AutocommitRetry(SessionState session, TransactionControl transactionControl) {
+    AutocommitRetry(
+            SessionState session,
+            TransactionControl transactionControl,
+            Function<CatalogView, PastResolver> createResolver) {
+        this.createResolver = createResolver;
         this.session = session;
         this.transactionControl = transactionControl;
         transaction = session.getTransaction();
@@ -100,7 +108,7 @@ final class AutocommitRetry {
                         && statement.query() != null
                         && !statement
                                 .query()
-                                .isCurrent(session.createCatalogView(
-                                        session.getServices().getControlPlane().getCatalog(), session.getSettings())));
+                                .isCurrent(createResolver.apply(session.createCatalogView(
+                                        session.getServices().getControlPlane().getCatalog(), session.getSettings()))));
     }
 }

@@ -57,7 +57,7 @@ public final class Session implements AutoCloseable {
         messageAllocation = state.getMemory().openAllocation();
         QueryRunner queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
-        retry = new AutocommitRetry(state, transactionControl);
+        retry = new AutocommitRetry(state, transactionControl, queries::createResolver);
         dispatcher = new StatementDispatcher(
                 state,
                 queries,

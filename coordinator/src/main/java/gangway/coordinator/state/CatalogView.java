@@ -8,6 +8,7 @@ import com.google.common.graph.Traverser;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.NamedSnapshot;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.local.VirtualTables;
@@ -85,6 +86,24 @@ public final class CatalogView implements RelationResolver {
     /** Returns the schemas in which an unqualified name is looked up. */
     public List<String> getSearchPath() {
         return searchPath;
+    }
+
+    /** Returns the value of {@code gangway.snapshot}, or null if it is not set. */
+    public @Nullable String findSnapshotName() {
+        return settings.findSnapshotName();
+    }
+
+    public NamedSnapshot requireSnapshot(String name) {
+        NamedSnapshot snapshot = catalog.history().snapshots().get(name);
+        if (snapshot == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "snapshot \"%s\" does not exist".formatted(name));
+        }
+        return snapshot;
+    }
+
+    /** Throws 25006 if the session reads {@code table}, or another one under its name, in a snapshot. */
+    public void requireOutsideSnapshot(TableDefinition table) {
+        settings.requireOutsideSnapshot(catalog, table);
     }
 
     public ScanRequest createScanRequest() {

@@ -407,6 +407,10 @@ public final class SessionState {
         if (setting == Setting.ROLE) {
             checkRole(newSettings);
         }
+        if (setting == Setting.SNAPSHOT && value != null && !value.isEmpty()) {
+            synchronizeCatalog();
+            getCatalogView().requireSnapshot(value);
+        }
         if (setting == Setting.PRIORITY && value != null) {
             checkPriority(Priority.fromSqlName(newSettings.getValue(setting)));
         }

@@ -37,6 +37,7 @@ public enum Setting {
      * Saves the work that the first failure would lose. It is off because splits repeat scans and builds; turn it on for reads
      * of many minutes. See journal/splits.md.
      */
+    SNAPSHOT("gangway.snapshot", ""),
     SPLIT_READS(QuerySpecification.SPLIT_READS_SETTING, "off"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
     IN_HOT_STANDBY("in_hot_standby", "off"),
@@ -125,7 +126,7 @@ public enum Setting {
         SettingValue input = new SettingValue(sqlName, value);
         return switch (this) {
             case APPLICATION_NAME -> Ascii.truncate(value, MAX_APPLICATION_NAME_LENGTH, "");
-            case REQUEST_ID, ROLE -> value;
+            case REQUEST_ID, ROLE, SNAPSHOT -> value;
             case SEARCH_PATH -> {
                 input.parseIdentifiers();
                 yield value;

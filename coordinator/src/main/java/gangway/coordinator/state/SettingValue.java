@@ -7,9 +7,15 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
+import gangway.columnar.DataType;
+import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.Priority;
+import gangway.expression.SessionValues;
+import gangway.expression.text.TextCodec;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -112,5 +118,14 @@ public record SettingValue(String name, String text) {
                 SqlState.INVALID_PARAMETER_VALUE,
                 "invalid value for parameter \"%s\": \"%s\"".formatted(name, text),
                 hint);
+    }
+
+    /** Parses an interval, in which a month has 30 days. */
+    public long parseIntervalMillis() {
+        Interval interval = (Interval)
+                TextCodec.forType(DataType.INTERVAL, SessionValues.DEFAULT).parseValue(text);
+        return Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())
+                .plus(interval.micros(), ChronoUnit.MICROS)
+                .toMillis();
     }
 }

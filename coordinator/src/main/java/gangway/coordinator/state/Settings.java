@@ -1,16 +1,20 @@
 package gangway.coordinator.state;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.NamedSnapshot;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.PriorityRules;
 import gangway.coordinator.security.Identity;
 import gangway.expression.TextStyle;
+import gangway.plan.catalog.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -207,7 +211,7 @@ public final class Settings {
         return executionValues.entrySet().stream()
                 .filter(entry -> switch (Setting.findSetting(entry.getKey())) {
                     case null -> true;
-                    case DATE_STYLE, INTERVAL_STYLE, EXTRA_FLOAT_DIGITS -> true;
+                    case DATE_STYLE, INTERVAL_STYLE, EXTRA_FLOAT_DIGITS, SNAPSHOT -> true;
                     default -> false;
                 })
                 .map(entry -> entry.getKey() + "=" + entry.getValue())
@@ -224,6 +228,26 @@ public final class Settings {
     String findRole() {
         String role = getValue(Setting.ROLE);
         return role.equals(Setting.ROLE.getDefaultValue()) ? null : role;
+    }
+
+    @Nullable
+    String findSnapshotName() {
+        return Strings.emptyToNull(getValue(Setting.SNAPSHOT));
+    }
+
+    /** Throws 25006 if {@code gangway.snapshot} names a snapshot of {@code catalog} that has {@code table} or its name. */
+    void requireOutsideSnapshot(Catalog catalog, TableDefinition table) {
+        String name = findSnapshotName();
+        NamedSnapshot snapshot =
+                name == null ? null : catalog.history().snapshots().get(name);
+        if (snapshot != null
+                && (snapshot.hasTable(table.id()) || snapshot.tableIdsByName().containsKey(table.name()))) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot change table %s while gangway.snapshot is \"%s\""
+                            .formatted(table.name().name(), name),
+                    "Run RESET gangway.snapshot first.");
+        }
     }
 
     public long getStatementTimeoutMillis() {

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.coordinator.execution.ReadSet;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class TableGuards {
 
     void recordRead(ReadSet reads) {
         for (TableDefinition table : reads.tables()) {
-            if (!createdTableIds.contains(table.id())) {
+            if (!createdTableIds.contains(table.id()) && !PastTable.isPastTableId(table.id())) {
                 // A table that the transaction has altered has an uncommitted schemaVersion, and a guard.
                 CatalogChange.RequireUnchanged guard = guardsByTableId.get(table.id());
                 int schemaVersion = guard == null ? table.schemaVersion() : guard.schemaVersion();
@@ -110,7 +111,7 @@ final class TableGuards {
                 tableId, new CatalogChange.RequireUnchanged(tableId, schemaVersion, catalogVersion));
     }
 
-    private static Collection<Long> listAffectedIds(CatalogChange change, Catalog catalog) {
+    static Collection<Long> listAffectedIds(CatalogChange change, Catalog catalog) {
         return switch (change) {
             case CatalogChange.AlterTable alter -> List.of(alter.definition().id());
             case CatalogChange.TruncateTable truncate -> List.of(truncate.tableId());

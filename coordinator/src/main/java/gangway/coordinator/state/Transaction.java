@@ -232,6 +232,12 @@ public final class Transaction {
         reserveMemory(addedBytes);
         Catalog before = catalogs.getLastCatalog();
         Catalog committed = requireNonNull(catalogs.findCachedBase());
+        for (long tableId : TableGuards.listAffectedIds(change, before)) {
+            TableDefinition table = before.findTable(tableId);
+            if (table != null) {
+                getSettings().requireOutsideSnapshot(before, table);
+            }
+        }
         catalogs.applyChange(change);
         changes.guardTables(change, committed, before);
         changes.addPreconditions(new Preconditions(accessFactory.apply(before), committed).addChange(change));

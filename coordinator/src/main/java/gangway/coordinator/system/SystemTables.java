@@ -74,6 +74,8 @@ public final class SystemTables {
                 tables.createTeams(),
                 tables.createTeamUsage(),
                 tables.createNodes(),
+                HistoryTables.createSnapshots(tables.reader),
+                HistoryTables.createTableHistory(tables.reader),
                 tables.createShards(),
                 LayoutChangesTable.createTable(tables.reader));
     }

@@ -1,5 +1,6 @@
 package gangway.plan.catalog;
 
+import gangway.columnar.SqlException;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names against one version of the catalog. It may be called from any thread. */
@@ -9,4 +10,14 @@ public interface RelationResolver {
     /** Returns the relation, or null if there is none. It is called for every execution, so it must be cheap. */
     @Nullable
     Relation findRelation(QualifiedName name);
+
+    /** Returns the point at which tables are read unless the statement names one, or null for the present. */
+    default @Nullable ReadPoint findDefaultPoint() {
+        return null;
+    }
+
+    /** Returns the table that {@code name} means at {@code point}, or null if the statement reads {@link #findRelation} instead. */
+    default @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+        throw SqlException.createUnsupported("a past read in this context");
+    }
 }

@@ -5,7 +5,9 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expressions;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
 import gangway.sql.bound.BoundExpression.AggregateCall;
 import gangway.sql.bound.BoundExpression.SetReturningCall;
 import gangway.sql.bound.BoundExpression.Sublink;
@@ -35,6 +37,14 @@ final class AnalysisContext {
 
     /** The {@code WITH} items that are being bound, by their bodies. */
     final IdentityHashMap<QueryBody, RecursionAnalyzer> recursions = new IdentityHashMap<>();
+
+    /** Resolves past reads; null if only the stored text of a view or a default is analyzed. */
+    @Nullable
+    RelationResolver pastRelations;
+
+    /** The point at which the statement reads the view that is being expanded, if it names one. */
+    @Nullable
+    ReadPoint viewPoint;
 
     boolean hasCompositeValue;
     boolean hasDroppedColumn;

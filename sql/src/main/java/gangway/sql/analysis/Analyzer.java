@@ -50,6 +50,7 @@ public final class Analyzer {
         QueryBody resultBody = statement instanceof Query query ? query.body() : null;
         AnalysisContext context = new AnalysisContext(
                 resultBody, relations::findRelation, new ParameterCollector(parameterTypes, normalized));
+        context.pastRelations = relations;
         Scope root = Scope.createRoot(searchPath, false);
         if (statement instanceof Query query) {
             AnalyzedQuery result = new QueryAnalyzer(context).analyzeTypedQuery(query, root);

@@ -22,6 +22,7 @@ enum Clause {
     LIMIT("LIMIT and OFFSET"),
     UPDATE("UPDATE"),
     MERGE("MERGE"),
+    AS_OF("AS OF"),
     DEFAULT("DEFAULT expressions");
 
     static final String AGGREGATE_ARGUMENTS = "aggregate function calls";

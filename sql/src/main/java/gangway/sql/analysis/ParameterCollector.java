@@ -40,6 +40,16 @@ final class ParameterCollector {
         }
     }
 
+    private ParameterCollector(List<DataType> clientTypes) {
+        this.clientTypes = clientTypes;
+        literalValues = List.of();
+    }
+
+    /** Returns a collector that shares the client's parameters with this one, and leaves all literals pinned. */
+    ParameterCollector withoutLiterals() {
+        return new ParameterCollector(clientTypes);
+    }
+
     Parameter getClientParameter(int number) {
         while (clientTypes.size() < number) {
             clientTypes.add(DataType.UNKNOWN);

@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -10,9 +11,14 @@ import gangway.expression.Expression;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.bound.BoundExpression.Column;
 import gangway.sql.bound.BoundItem;
@@ -50,13 +56,57 @@ final class TableAnalyzer {
                 ? null
                 : scope.findScope(candidate -> candidate.commonTable() != null
                         && candidate.commonTable().getName().equals(name));
+        if (reference.version() != null && (owner != null || scope.isStoredText())) {
+            throw SqlException.createUnsupported(
+                    owner != null ? "a past read of a WITH query" : "a past read in the definition of a view");
+        }
         if (owner != null) {
             return requireNonNull(owner.commonTable()).createSource(scope, reference.alias());
         }
+        ReadPoint outerPoint = context.viewPoint;
+        if (reference.version() != null) {
+            context.viewPoint = ReadPoints.analyzeVersion(context, reference.version());
+        }
+        try {
+            return scope.view() == null
+                    ? readName(reference)
+                    : readDependency(scope.view(), resolveRelation(reference.name()), reference);
+        } finally {
+            context.viewPoint = outerPoint;
+        }
+    }
+
+    /** A snapshot may have a table under a name that no longer exists. */
+    private Source readName(FromItem.TableReference reference) {
+        for (QualifiedName name : listCandidateNames(reference.name())) {
+            Relation present = context.relations.apply(name);
+            PastTable past = findPastTable(name);
+            if (past != null) {
+                if (present instanceof TableDefinition table && table.id() == past.tableId()) {
+                    context.readRelations.add(present);
+                }
+                RelationRows rows = expandRelation(past.definition());
+                return createSource(rows, rows.fields(), name, reference.alias());
+            }
+            if (present != null) {
+                break;
+            }
+        }
         Relation relation = resolveRelation(reference.name());
-        return scope.view() == null
-                ? readRelation(relation, reference.alias())
-                : readDependency(scope.view(), relation, reference);
+        if (reference.version() != null && relation instanceof VirtualTableDefinition) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "system table \"%s\" has no history".formatted(relation.name()));
+        }
+        return readRelation(relation, reference.alias());
+    }
+
+    private @Nullable PastTable findPastTable(QualifiedName name) {
+        RelationResolver resolver = context.pastRelations;
+        if (resolver == null) {
+            return null;
+        }
+        ReadPoint point = context.viewPoint != null ? context.viewPoint : resolver.findDefaultPoint();
+        return point == null ? null : resolver.findPastTable(name, point);
     }
 
     Source readRelation(Relation relation, FromItem.@Nullable Alias alias) {
@@ -83,13 +133,21 @@ final class TableAnalyzer {
 
     /** Reads {@code relation} with the name and the columns that it had when {@code view} was created. */
     private Source readDependency(ViewDefinition view, Relation relation, FromItem.TableReference reference) {
-        RelationRows current = expandRelation(relation);
+        PastTable past = findPastTable(relation.name());
+        RelationRows current = expandRelation(past == null ? relation : past.definition());
         List<Expression> values = Field.getValues(current.fields());
         context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));
 
         Map<Integer, Field> fieldsById = new HashMap<>();
-        Streams.forEachPair(
-                relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
+        if (past == null) {
+            Streams.forEachPair(
+                    relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
+        } else {
+            // A past version has the present names, but may have other column ids.
+            relation.columns()
+                    .forEach(column -> Field.selectByName(current.fields(), column.name())
+                            .forEach(field -> fieldsById.put(column.id(), field)));
+        }
 
         List<Field> fields = new ArrayList<>();
         view.getOriginalColumnNames(relation).forEach((columnId, name) -> {
@@ -118,20 +176,24 @@ final class TableAnalyzer {
     @Nullable
     Relation findRelation(
             gangway.sql.syntax.ObjectName name, Function<QualifiedName, @Nullable QualifiedName> currentNames) {
-        List<String> schemas = scope.searchPath();
-        if (name.getQualifier() != null) {
-            schemas = List.of(name.getQualifier());
-        } else if (!schemas.contains(SYSTEM_SCHEMA)) {
-            schemas = QueryNodes.concatenate(List.of(SYSTEM_SCHEMA), schemas);
-        }
-        for (String schema : schemas) {
-            QualifiedName currentName = currentNames.apply(new QualifiedName(schema, name.getName()));
+        for (QualifiedName candidate : listCandidateNames(name)) {
+            QualifiedName currentName = currentNames.apply(candidate);
             Relation relation = currentName == null ? null : context.relations.apply(currentName);
             if (relation != null) {
                 return relation;
             }
         }
         return null;
+    }
+
+    private List<QualifiedName> listCandidateNames(gangway.sql.syntax.ObjectName name) {
+        List<String> schemas = scope.searchPath();
+        if (name.getQualifier() != null) {
+            schemas = List.of(name.getQualifier());
+        } else if (!schemas.contains(SYSTEM_SCHEMA)) {
+            schemas = QueryNodes.concatenate(List.of(SYSTEM_SCHEMA), schemas);
+        }
+        return Lists.transform(schemas, schema -> new QualifiedName(schema, name.getName()));
     }
 
     /** Returns the virtual table that implements a function without arguments, such as {@code pg_get_keywords}. */

@@ -5,7 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of {@code FROM}. */
 public sealed interface FromItem {
-    record TableReference(ObjectName name, @Nullable Alias alias) implements FromItem {}
+    /** {@code version} is null unless the reference reads the past. */
+    record TableReference(
+            ObjectName name,
+            @Nullable Alias alias,
+            @Nullable Version version) implements FromItem {
+        public TableReference(ObjectName name, @Nullable Alias alias) {
+            this(name, alias, null);
+        }
+    }
+
+    /** The clause that selects a past version of a table. */
+    sealed interface Version {}
+
+    /** {@code FOR SYSTEM_TIME AS OF time}. */
+    record AsOf(SqlExpression time) implements Version {}
+
+    /** {@code FOR SNAPSHOT name}. */
+    record AsOfSnapshot(String name) implements Version {}
 
     /** {@code table TABLESAMPLE method (percentage)}. Both methods select each row independently. */
     record SampledTable(TableReference table, SqlExpression percentage) implements FromItem {}

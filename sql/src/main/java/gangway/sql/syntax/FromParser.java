@@ -89,7 +89,11 @@ final class FromParser {
             return alias == null ? join : new AliasedJoin(join, alias);
         }
         tokens.accept("only");
-        TableReference table = new TableReference(tokens.parseQualifiedName(), parseOptionalAlias());
+        ObjectName name = tokens.parseQualifiedName();
+        FromItem.Version version = parseOptionalVersion(tokens, expressions);
+        Alias tableAlias = parseOptionalAlias();
+        TableReference table = new TableReference(
+                name, tableAlias, version != null ? version : parseOptionalVersion(tokens, expressions));
         if (!tokens.accept("tablesample")) {
             return table;
         }
@@ -97,6 +101,17 @@ final class FromParser {
         SqlExpression percentage = tokens.parseParenthesized(expressions::parseExpression);
         tokens.rejectFeature("repeatable");
         return new FromItem.SampledTable(table, percentage);
+    }
+
+    static FromItem.@Nullable Version parseOptionalVersion(TokenCursor tokens, ExpressionParser expressions) {
+        if (tokens.accept("for", "snapshot")) {
+            return new FromItem.AsOfSnapshot(tokens.parseIdentifier());
+        }
+        if (!tokens.accept("for", "system_time")) {
+            return null;
+        }
+        tokens.expect("as", "of");
+        return new FromItem.AsOf(expressions.parseExpression());
     }
 
     private TableFunction parseTableFunction() {

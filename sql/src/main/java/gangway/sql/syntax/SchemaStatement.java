@@ -36,7 +36,7 @@ public sealed interface SchemaStatement extends Statement {
     record CreateIndex(@Nullable String name, boolean isUnique, ObjectName table, List<String> columnNames)
             implements SchemaStatement {}
 
-    record Drop(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean isCascade)
+    record Drop(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean isCascade, boolean isPurge)
             implements SchemaStatement {}
 
     /** {@code ALTER TABLE}, {@code ALTER VIEW} or {@code ALTER SCHEMA}. */
@@ -57,6 +57,19 @@ public sealed interface SchemaStatement extends Statement {
         /** {@code columnNames} is empty if the statement has no column list. */
         public record Target(ObjectName name, List<String> columnNames) {}
     }
+
+    /** A statement about snapshots or the past of a table. */
+    sealed interface HistoryStatement extends SchemaStatement {}
+
+    /** Without {@code schemas} and {@code tables}, the snapshot has all tables. */
+    record CreateSnapshot(String name, boolean ifNotExists, List<String> schemas, List<ObjectName> tables)
+            implements HistoryStatement {}
+
+    record DropSnapshot(List<String> names, boolean ifExists) implements HistoryStatement {}
+
+    record RestoreTable(ObjectName name, FromItem.Version version, String versionText) implements HistoryStatement {}
+
+    record UndropTable(ObjectName name) implements HistoryStatement {}
 
     enum ObjectKind {
         TABLE,
@@ -96,6 +109,17 @@ public sealed interface SchemaStatement extends Statement {
             boolean isReplicated,
             List<ClusterItem> clusterItems) {
         static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false, List.of());
+
+        public TableLayout withoutOption(String name) {
+            return new TableLayout(
+                    options.stream()
+                            .filter(option -> !option.name().equals(name))
+                            .toList(),
+                    dropsOnCommit,
+                    distributionColumns,
+                    isReplicated,
+                    clusterItems);
+        }
     }
 
     /** A column, or {@code date_trunc(truncationUnit, column)}. */

@@ -254,7 +254,11 @@ final class SchemaStatementParser {
     private Drop parseDrop() {
         ObjectKind kind = parseObjectKind("DROP");
         boolean ifExists = tokens.accept("if", "exists");
-        return new Drop(kind, tokens.parseList(tokens::parseQualifiedName), ifExists, elements.parseDropBehavior());
+        List<ObjectName> names = tokens.parseList(tokens::parseQualifiedName);
+        boolean isPurge = kind == ObjectKind.TABLE && tokens.accept("purge");
+        boolean isCascade = elements.parseDropBehavior();
+        return new Drop(
+                kind, names, ifExists, isCascade, isPurge || (kind == ObjectKind.TABLE && tokens.accept("purge")));
     }
 
     private Truncate parseTruncate() {

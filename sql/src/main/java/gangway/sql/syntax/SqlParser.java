@@ -49,6 +49,10 @@ public final class SqlParser {
     }
 
     private Statement parseAnyStatement() {
+        HistoryStatementParser history = new HistoryStatementParser(tokens, queries.getExpressionParser());
+        if (history.isAtStatement()) {
+            return history.parseStatement();
+        }
         String keyword = tokens.peek().getSyntax();
         return switch (keyword) {
             case "create", "alter", "drop" ->

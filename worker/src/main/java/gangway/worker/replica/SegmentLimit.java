@@ -53,6 +53,11 @@ public final class SegmentLimit {
         maxCount = heapBytes / HEAP_BYTES_PER_SEGMENT;
     }
 
+    /** Returns whether the disk is nearly full, or the largest table is close to being refused further segments. */
+    public boolean isShortOfSpace() {
+        return store.countSegments() > maxCount * 3 / 4 || store.getDiskSpace().isNearlyFull();
+    }
+
     /** Returns whether {@link #checkCapacity} caused {@code failure}, on this worker or on a peer. */
     public static boolean isRefusal(Throwable failure) {
         return Throwables.getRootCause(failure) instanceof SqlException exception

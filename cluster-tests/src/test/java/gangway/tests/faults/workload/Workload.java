@@ -94,6 +94,7 @@ public final class Workload implements AutoCloseable {
                 new Client("inbox_writer", anyCoordinator, 700, writes::writeBatchToInbox),
                 new Client("inbox_writer", anyCoordinator, 700, writes::writeBatchTwice),
                 new Client("admin", anyCoordinator, 500, transactions::rotateInbox),
+                new Client("admin", anyCoordinator, 700, new SnapshotClient(history, writes)::runStep),
                 new Client("reader", anyCoordinator, 100, transactions::compareReports)));
     }
 

@@ -140,6 +140,10 @@ final class WriteClients {
     }
 
     void readBatches(SqlSession session, long firstBatchId) {
+        history.appendEvent(queryBatches(session, firstBatchId));
+    }
+
+    BatchRead queryBatches(SqlSession session, long firstBatchId) {
         Reply<List<BatchRows>> reply = session.queryRows(
                 """
                 SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
@@ -148,7 +152,7 @@ final class WriteClients {
                 WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, firstBatchId),
                 row -> new BatchRows(
                         row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6)));
-        history.appendEvent(new BatchRead(reply.call(), firstBatchId, reply.value()));
+        return new BatchRead(reply.call(), firstBatchId, reply.value());
     }
 
     void incrementCounters(SqlSession session) {
@@ -158,13 +162,17 @@ final class WriteClients {
     }
 
     void readCounters(SqlSession session) {
+        history.appendEvent(queryCounters(session));
+    }
+
+    CounterRead queryCounters(SqlSession session) {
         Reply<List<Long>> reply = session.queryRows("SELECT total FROM counters", row -> row.getLong(1));
         List<Long> values = reply.value();
-        history.appendEvent(new CounterRead(
+        return new CounterRead(
                 reply.call(),
                 values.size(),
                 values.stream().min(Long::compare).orElse(0L),
-                values.stream().max(Long::compare).orElse(0L)));
+                values.stream().max(Long::compare).orElse(0L));
     }
 
     private boolean changeBatch(SqlSession session, long batchId, BatchState state, boolean spansTables, String sql) {

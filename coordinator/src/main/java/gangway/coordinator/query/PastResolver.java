@@ -1,0 +1,188 @@
+package gangway.coordinator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogHistory;
+import gangway.control.catalog.NamedSnapshot;
+import gangway.control.catalog.PastTables;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.TableHistory;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.TeamCarriers;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ReadPoint;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.TableDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names of one statement, including those that it reads in the past. Each execution repeats the lookups of its analysis,
+ * at its binding and at its grant, so they also check the privileges of past reads. Thread-safe.
+ *
+ * @param parameters null until the statement is bound. A time with a parameter then means the present.
+ */
+public record PastResolver(
+        SessionState session,
+        CatalogView view,
+        EvaluationContext context,
+        @Nullable List<@Nullable Object> parameters) implements RelationResolver {
+    @Override
+    public boolean hasSchema(String schema) {
+        return view.hasSchema(schema);
+    }
+
+    @Override
+    public @Nullable Relation findRelation(QualifiedName name) {
+        return view.findRelation(name);
+    }
+
+    @Override
+    public @Nullable ReadPoint findDefaultPoint() {
+        String name = view.findSnapshotName();
+        return name == null ? null : new ReadPoint.Snapshot(name, /* isRequired= */ false);
+    }
+
+    @Override
+    public @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+        Relation relation = view.findRelation(name);
+        return switch (point) {
+            case ReadPoint.Snapshot snapshot -> findInSnapshot(name, relation, snapshot);
+            case ReadPoint.Time(Expression time) ->
+                relation instanceof TableDefinition table
+                                && (parameters != null
+                                        || !Expressions.containsNode(time, Expression.Parameter.class::isInstance))
+                        ? findAtTime(table, evaluateTime(time))
+                        : null;
+        };
+    }
+
+    /** A name means the table that has it now or, if the snapshot lacks that, the table that had it in the snapshot. */
+    private @Nullable PastTable findInSnapshot(
+            QualifiedName name, @Nullable Relation relation, ReadPoint.Snapshot point) {
+        if (session.getServices().virtualTables().getSchemaNames().contains(name.schema())
+                || (relation == null && CatalogView.isTemporarySchema(name.schema()))) {
+            return null;
+        }
+        NamedSnapshot snapshot = view.requireSnapshot(point.name());
+        Long tableId = relation instanceof TableDefinition table && snapshot.hasTable(table.id())
+                ? Long.valueOf(table.id())
+                : snapshot.tableIdsByName().get(name);
+        if (tableId == null) {
+            if (point.isRequired() && relation instanceof TableDefinition) {
+                throw new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "snapshot \"%s\" does not include table %s".formatted(snapshot.name(), name.name()));
+            }
+            return null;
+        }
+        Catalog catalog = view.getCatalog();
+        Table table = catalog.tables().get(tableId);
+        if (table != null) {
+            view.getAccess().requireHistory(table.definition());
+            if (!table.definition().equals(relation)) {
+                view.getAccess().requirePrivilege(table.definition(), Privilege.SELECT);
+            }
+            return describeVersion(catalog, table, snapshot.timeMicros());
+        }
+        PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
+        requireDroppedTable(tableId, name, relation);
+        TableDefinition last =
+                requireNonNull(version.history().epochs().getLast().table()).definition();
+        return PastTables.describeVersion(version, snapshot.timeMicros(), last, version.history());
+    }
+
+    /** No privilege on a dropped table can be revoked, so a reader other than its owner also needs them on its successor. */
+    private void requireDroppedTable(long tableId, QualifiedName name, @Nullable Relation successor) {
+        AccessControl access = view.getAccess();
+        TableHistory history = getControlPlane().getCatalog().history().tables().get(tableId);
+        if (history != null && access.identity().canActFor(history.owner())) {
+            return;
+        }
+        if (history == null
+                || history.drop() == null
+                || !(successor instanceof TableDefinition table)
+                || !access.canReadHistory(
+                        history.drop().name().schema(), history.drop().attributes())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for the dropped table " + name.name());
+        }
+        access.requirePrivilege(table, Privilege.SELECT);
+        access.requireHistory(table);
+    }
+
+    private PastTable findAtTime(TableDefinition definition, long timeMicros) {
+        view.getAccess().requireHistory(definition);
+        Catalog catalog = view.getCatalog();
+        Table table = catalog.getTable(definition.id());
+        if (CatalogHistory.isTemporary(table)) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "temporary table %s has no history"
+                            .formatted(definition.name().name()));
+        }
+        long nowMicros = context.getSession().statementTimeMicros();
+        if (timeMicros < nowMicros - catalog.history().getHistory(table).retentionMillis() * 1000
+                && !catalog.history().hasSnapshotAt(table.getId(), timeMicros)) {
+            throw PastTables.createError(definition.name(), timeMicros, "that time is before its history_retention");
+        }
+        return describeVersion(hasTime(catalog, timeMicros) ? catalog : closeTime(timeMicros), table, timeMicros);
+    }
+
+    /**
+     * Returns a version in which every later commit has a later timestamp than {@code timeMicros}, unless that is in the future. An
+     * empty commit advances the clock.
+     */
+    private Catalog closeTime(long timeMicros) {
+        Catalog latest = getControlPlane().getCatalog();
+        return hasTime(latest, timeMicros)
+                ? latest
+                : TeamCarriers.callBlocking(() -> session.getCancellation()
+                        .awaitFuture(getControlPlane().commitTransaction(List.of(), List.of())));
+    }
+
+    private PastTable describeVersion(Catalog source, Table table, long timeMicros) {
+        return PastTables.describeVersion(
+                PastTables.findVersion(source, table.getId(), table.definition().name(), timeMicros),
+                timeMicros,
+                table.definition(),
+                view.getCatalog().history().getHistory(table));
+    }
+
+    private long evaluateTime(Expression time) {
+        Object value = Evaluator.evaluateConstant(
+                Expressions.rewriteBottomUp(
+                        time,
+                        node -> node instanceof Expression.Parameter(int index, DataType type)
+                                ? new Expression.Constant(
+                                        requireNonNull(parameters).get(index), type)
+                                : node),
+                context);
+        if (value == null) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the time of AS OF must not be null");
+        }
+        return (Long) value;
+    }
+
+    private ControlPlane getControlPlane() {
+        return session.getServices().getControlPlane();
+    }
+
+    private static boolean hasTime(Catalog catalog, long timeMicros) {
+        return timeMicros <= catalog.history().clock().timeMicros();
+    }
+}

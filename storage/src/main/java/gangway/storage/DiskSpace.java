@@ -1,0 +1,36 @@
+package gangway.storage;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Tells whether the disk of a directory is nearly full. Thread-safe. */
+public final class DiskSpace {
+    private static final int RESERVE_DIVISOR = 10;
+    private static final long MAX_RESERVE_BYTES = 8L << 30;
+
+    /** A write that fills the disk frees its space as it fails, and needs more for its next attempt. */
+    private static final Duration SHORTAGE_AFTER_FAILURE = Duration.ofSeconds(10);
+
+    private final File directory;
+    private volatile long shortageEndNanos = System.nanoTime();
+
+    DiskSpace(Path directory) {
+        this.directory = directory.toFile();
+    }
+
+    /** It may block while the disk hangs. */
+    public boolean isNearlyFull() {
+        return System.nanoTime() - shortageEndNanos < 0 || isBelowReserve();
+    }
+
+    void recordWriteFailure() {
+        if (isBelowReserve()) {
+            shortageEndNanos = System.nanoTime() + SHORTAGE_AFTER_FAILURE.toNanos();
+        }
+    }
+
+    private boolean isBelowReserve() {
+        return directory.getUsableSpace() < Math.min(directory.getTotalSpace() / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
+    }
+}
