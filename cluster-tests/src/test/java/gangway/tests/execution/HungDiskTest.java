@@ -9,7 +9,6 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /**
@@ -148,9 +146,6 @@ final class HungDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BN1: a COPY of more than 8 MiB cannot change its writers",
-            withExceptions = SQLException.class)
     void commitsLargeCopyWhoseWriterCannotOpenFiles() throws Exception {
         Path faultFile = Files.createFile(getFaultFile("worker-1").resolveSibling("hang-open"));
         try {

@@ -117,7 +117,12 @@ final class AttemptRunner implements Attempt.Listener {
         }
     }
 
-    void discardSplits() {
+    /** Frees what was kept for further attempts. */
+    void close() {
+        InputBuffer input = statement.getSpecification().findInput();
+        if (input != null) {
+            input.closeSpool();
+        }
         if (splits != null) {
             splits.close();
         }
@@ -160,6 +165,9 @@ final class AttemptRunner implements Attempt.Listener {
     private void startNextRun(Attempt attempt) {
         QuerySpecification specification = statement.getSpecification();
         InputBuffer input = specification.findInput();
+        if (input != null) {
+            input.enableSpool(services.spoolSpace(), attempt.getGrant().team());
+        }
         SplitRun wholePlan = new SplitRun(
                 attempt.getPlan(),
                 attempt.getCatalog(),

@@ -12,6 +12,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.TeamCarriers;
+import gangway.node.spool.SpoolSpace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that a client sends to a write. Thread-safe, for one appending thread.
  *
  * <p>An input that fits the capacity is kept whole, so that another attempt can read it again. A larger one passes
- * through: pages are dropped once they are sent, and the client waits while the buffer is full.
+ * through: pages move to an {@link InputSpool} once they are sent, and the client waits while the buffer is full.
  */
 public final class InputBuffer {
     public static final long STREAM_CAPACITY_BYTES = 8 << 20;
@@ -39,6 +40,7 @@ public final class InputBuffer {
     private boolean isFinished;
     private @Nullable SqlError failure;
     private @Nullable Reader currentReader;
+    private volatile @Nullable InputSpool spool;
 
     /** Creates a buffer for a stream of batches with columns of {@code types}. Submit its query before appending. */
     public InputBuffer(List<DataType> types) {
@@ -69,7 +71,13 @@ public final class InputBuffer {
             }
         } else if (batch.rowCount() > 0) {
             Page page = new Page(encoder.encodeBatch(batch), batch.rowCount());
-            TeamCarriers.runBlocking(() -> appendPage(page));
+            TeamCarriers.runBlocking(() -> {
+                InputSpool currentSpool = spool;
+                if (currentSpool != null) {
+                    currentSpool.awaitWrites();
+                }
+                appendPage(page);
+            });
         }
     }
 
@@ -92,12 +100,25 @@ public final class InputBuffer {
     }
 
     synchronized boolean isReplayable() {
-        return droppedPageCount == 0;
+        return droppedPageCount == 0 || (spool != null && !spool.isClosed());
+    }
+
+    /** Keeps the pages beyond the capacity in {@code space}. It must precede the first reader. */
+    synchronized void enableSpool(SpoolSpace space, String team) {
+        if (spool == null && !isFinished) {
+            spool = new InputSpool(space, team);
+        }
+    }
+
+    synchronized void closeSpool() {
+        if (spool != null) {
+            spool.close();
+        }
     }
 
     /** Starts reading from the first page. */
     synchronized Reader openReader() {
-        checkState(isReplayable(), "%s input pages were dropped", droppedPageCount);
+        checkState(droppedPageCount == 0 || spool != null, "%s input pages were dropped", droppedPageCount);
         currentReader = new Reader();
         return currentReader;
     }
@@ -124,8 +145,11 @@ public final class InputBuffer {
     /** Drops sent pages while the buffer is full, and returns whether it has space. */
     private boolean freeSpace() {
         while (bufferedBytes >= capacityBytes && droppedPageCount < readPageCount) {
-            bufferedBytes -=
-                    requireNonNull(pagesByIndex.remove(droppedPageCount++)).bytes().length;
+            Page page = requireNonNull(pagesByIndex.remove(droppedPageCount++));
+            bufferedBytes -= page.bytes().length;
+            if (spool != null) {
+                spool.addPage(page);
+            }
         }
         return bufferedBytes < capacityBytes;
     }
@@ -138,7 +162,13 @@ public final class InputBuffer {
         }
 
         @Override
+        public boolean isRepeatable() {
+            return isReplayable();
+        }
+
+        @Override
         public @Nullable Page readPage() {
+            long pageIndex;
             synchronized (InputBuffer.this) {
                 Blocking.waitUntil(
                         InputBuffer.this,
@@ -147,8 +177,15 @@ public final class InputBuffer {
                     throw new SqlException(SqlState.QUERY_CANCELED, "the attempt that read this input has ended");
                 }
                 InputBuffer.this.notifyAll();
-                return readPageCount < appendedPageCount ? requireNonNull(pagesByIndex.get(readPageCount++)) : null;
+                if (readPageCount == appendedPageCount) {
+                    return null;
+                }
+                pageIndex = readPageCount++;
+                if (pageIndex >= droppedPageCount) {
+                    return requireNonNull(pagesByIndex.get(pageIndex));
+                }
             }
+            return requireNonNull(spool).readPage(Math.toIntExact(pageIndex));
         }
     }
 }

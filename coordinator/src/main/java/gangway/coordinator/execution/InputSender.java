@@ -39,6 +39,10 @@ final class InputSender implements Waiter {
         return stream;
     }
 
+    boolean isRepeatable() {
+        return input.isRepeatable();
+    }
+
     void stop() {
         input.close();
         stream.close();

@@ -7,6 +7,11 @@ interface PageReader {
     /** Waits for the next page. Returns null at the end of the rows, and throws if the rest can't be read. */
     InputBuffer.@Nullable Page readPage();
 
+    /** Returns whether another attempt could read the same rows. */
+    default boolean isRepeatable() {
+        return false;
+    }
+
     /** Ends a wait for the next page. */
     default void close() {}
 }

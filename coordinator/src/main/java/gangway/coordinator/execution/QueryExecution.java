@@ -390,7 +390,7 @@ final class QueryExecution {
         }
         events.markEnded();
         statement.releaseMemory();
-        attempts.discardSplits();
+        attempts.close();
         if (timeout != null) {
             timeout.cancel(false);
         }

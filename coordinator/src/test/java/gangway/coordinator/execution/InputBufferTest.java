@@ -8,10 +8,15 @@ import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.node.spool.SpoolSpace;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class InputBufferTest {
@@ -40,6 +45,51 @@ class InputBufferTest {
 
         assertThat(countRows(input.openReader())).isEqualTo(1_000);
         assertThat(input.isReplayable()).isFalse();
+    }
+
+    @Test
+    void replaysSpooledPagesInOrderWhileClientStillSends(@TempDir Path directory) {
+        SpoolSpace space = new SpoolSpace(1 << 20, 1 << 20, directory);
+        InputBuffer input = startLargeInput(space);
+        InputBuffer.Reader firstReader = input.openReader();
+        List<byte[]> firstPages =
+                Stream.generate(() -> firstReader.readPage().bytes()).limit(50).toList();
+        input.closeReader();
+        assertThat(input.isReplayable()).isTrue();
+
+        InputBuffer.Reader secondReader = input.openReader();
+        firstPages.forEach(bytes -> assertThat(secondReader.readPage().bytes()).isEqualTo(bytes));
+        assertThat(countRows(secondReader))
+                .isEqualTo(IntStream.rangeClosed(51, 100).sum());
+        assertThat(space.disk().getReservedBytes()).isPositive();
+        assertThat(space.memory().getReservedBytes()).isZero();
+
+        input.closeSpool();
+        assertThat(space.disk().getReservedBytes()).isZero();
+    }
+
+    @Test
+    void continuesWithoutSpoolThatLacksSpace(@TempDir Path directory) {
+        SpoolSpace space = new SpoolSpace(1 << 20, 1 << 10, directory);
+        InputBuffer input = startLargeInput(space);
+
+        assertThat(countRows(input.openReader()))
+                .isEqualTo(IntStream.rangeClosed(1, 100).sum());
+        assertThat(input.isReplayable()).isFalse();
+        assertThat(space.disk().getReservedBytes()).isZero();
+        input.closeReader();
+        assertThatThrownBy(input.openReader()::readPage).hasMessageContaining("could not keep its input");
+    }
+
+    /** The pages have 1 to 100 rows. */
+    private static InputBuffer startLargeInput(SpoolSpace space) {
+        InputBuffer input = new InputBuffer(TYPES, 1);
+        input.enableSpool(space, "finance");
+        Thread.startVirtualThread(() -> {
+            IntStream.rangeClosed(1, 100).forEach(rowCount -> input.appendBatch(createBatch(rowCount)));
+            input.finishInput();
+        });
+        return input;
     }
 
     @Test
