@@ -13,6 +13,7 @@ import java.util.function.IntToDoubleFunction;
  * @param threadLimit the most threads that the plan may need on one worker
  * @param avoidedWorkers workers that get a task only for a shard that has no other readable replica
  * @param delayNanosByWorker how long a task currently waits on a worker: infinity if it is unreachable, or NaN if that is unknown
+ * @param plannedNanosByWorker the CPU time per core of earlier plans, which this one evens out, or NaN if it should not
  * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
  * @param workFactorByEstimate maps the cost model's estimate for the plan, in nanoseconds, to the factor that corrects it
  */
@@ -21,11 +22,12 @@ public record ExecutionTarget(
         int threadLimit,
         Set<Integer> avoidedWorkers,
         IntToDoubleFunction delayNanosByWorker,
+        IntToDoubleFunction plannedNanosByWorker,
         boolean allowsRemoteWriters,
         DoubleUnaryOperator workFactorByEstimate) {
     public ExecutionTarget(
             DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, IntToDoubleFunction delayNanosByWorker) {
-        this(layout, threadLimit, avoidedWorkers, delayNanosByWorker, false, _ -> 1);
+        this(layout, threadLimit, avoidedWorkers, delayNanosByWorker, _ -> Double.NaN, false, _ -> 1);
     }
 
     public ExecutionTarget(DataLayout layout, int threadLimit) {
@@ -34,7 +36,13 @@ public record ExecutionTarget(
 
     public ExecutionTarget withWorkFactor(DoubleUnaryOperator newFactorByEstimate) {
         return new ExecutionTarget(
-                layout, threadLimit, avoidedWorkers, delayNanosByWorker, allowsRemoteWriters, newFactorByEstimate);
+                layout,
+                threadLimit,
+                avoidedWorkers,
+                delayNanosByWorker,
+                plannedNanosByWorker,
+                allowsRemoteWriters,
+                newFactorByEstimate);
     }
 
     StageScheduler createScheduler() {
@@ -43,6 +51,7 @@ public record ExecutionTarget(
                 threadLimit,
                 avoidedWorkers,
                 delayNanosByWorker,
+                plannedNanosByWorker,
                 allowsRemoteWriters,
                 workFactorByEstimate,
                 ThreadLocalRandom.current());

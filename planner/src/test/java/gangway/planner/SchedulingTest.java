@@ -236,6 +236,37 @@ class SchedulingTest {
     }
 
     @Test
+    void spreadsTheShardsOfMissingWorkersOverConsecutivePlans() {
+        FakeCatalog catalog = FakeCatalog.createFreight(24);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
+        double[] plannedNanos = new double[24];
+        ExecutionTarget target = new ExecutionTarget(
+                catalog,
+                48,
+                Set.of(0, 8, 16),
+                _ -> 1e9,
+                worker -> plannedNanos[worker],
+                /* allowsRemoteWriters= */ false,
+                _ -> 1);
+
+        for (int count = 0; count < 100; count++) {
+            DistributedPlan plan = query.planDistributed(target);
+            assertThat(plan.isValid(catalog)).isTrue();
+            assertThat(getScannedShards(plan, catalog.getTable("charges")))
+                    .hasSize(24)
+                    .doesNotHaveDuplicates();
+            plan.tasks()
+                    .forEach(task -> plannedNanos[task.worker()] +=
+                            (double) task.estimatedCpuNanos() / catalog.getCoreCount(task.worker()));
+        }
+
+        double meanNanos = Arrays.stream(plannedNanos).sum() / 21;
+        assertThat(Arrays.stream(plannedNanos).max().orElseThrow()).isLessThan(1.15 * meanNanos);
+        assertThat(new double[] {plannedNanos[0], plannedNanos[8], plannedNanos[16]})
+                .containsOnly(0);
+    }
+
+    @Test
     void keepsOtherShardsAndConsumersOffTheWorkersOfALargeShard() {
         FakeCatalog catalog = FakeCatalog.createFreight(24);
         catalog.setShardRowCount("events", 9, 8_000_000);

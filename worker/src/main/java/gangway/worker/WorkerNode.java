@@ -16,6 +16,7 @@ import gangway.rpc.query.LinkMonitor;
 import gangway.storage.SegmentStore;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.SendWindow;
+import gangway.worker.health.SpeedMeter;
 import gangway.worker.query.AuditLog;
 import gangway.worker.query.QueryRegistry;
 import gangway.worker.query.ThreadAccounting;
@@ -115,9 +116,11 @@ public final class WorkerNode implements AutoCloseable {
                 maintenance);
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);
+        LinkMonitor links = new LinkMonitor(endpoint, config.managers());
         queries = new QueryRegistry(
                 endpoint,
-                new LinkMonitor(endpoint, config.managers()),
+                links,
+                new SpeedMeter(timer, scheduler, links),
                 controller,
                 services,
                 threads,

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import gangway.control.catalog.FailureDomains;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
@@ -48,6 +49,10 @@ public final class HealthAggregator {
     private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
 
     private final FalseAlarms falseAlarms = new FalseAlarms();
+
+    /** Some single worker is often silent for a moment, which must not delay the verdict on a whole host. */
+    private final FalseAlarms hostFalseAlarms = new FalseAlarms();
+
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
     private Set<Integer> unreachableWorkers = Set.of();
@@ -70,21 +75,28 @@ public final class HealthAggregator {
         evidenceByReporter.put(reporter, new Evidence(report, brokenSinceMillis, nowMillis));
     }
 
-    public ClusterHealth computeHealth(List<Worker> workers, long nowMillis) {
+    public ClusterHealth computeHealth(List<Worker> workers, Set<Integer> degradedWorkers, long nowMillis) {
         IntPredicate isAlive =
                 index -> index < workers.size() && workers.get(index).isAlive();
         evidenceByReporter.keySet().removeIf(reporter -> reporter >= 0 && !isAlive.test(reporter));
         evidenceByReporter.values().removeIf(evidence -> nowMillis - evidence.receivedAtMillis() > RETENTION_MILLIS);
         if (evidenceByReporter.isEmpty()) {
             unreachableWorkers = Set.of();
-            return ClusterHealth.HEALTHY;
+            return new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), degradedWorkers);
         }
         int maxCount = getMaxAvoidedCount(workers.size());
-        Set<Integer> cover = coverBrokenLinks(listBrokenLinks(isAlive, nowMillis), workers, maxCount);
+        int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
+        Set<Integer> silentHostWorkers = findSilentHostWorkers(workers, getRequiredWeight(workers));
+        Set<Integer> cover = coverBrokenLinks(
+                listBrokenLinks(isAlive, silentHostWorkers, nowMillis), workers, Math.max(maxCount, maxRackCount));
+        boolean isRackFailure = cover.size() <= maxRackCount
+                && FailureDomains.countRacks(Iterables.transform(cover, workers::get), 2) == 1;
         // One more congested link must not return a host whose links are down to the plans.
-        unreachableWorkers =
-                cover.size() <= maxCount ? cover : Set.copyOf(Sets.intersection(cover, unreachableWorkers));
+        unreachableWorkers = cover.size() <= maxCount || isRackFailure
+                ? cover
+                : Set.copyOf(Sets.intersection(cover, unreachableWorkers));
         falseAlarms.updateVerdict(unreachableWorkers, isAlive, nowMillis);
+        hostFalseAlarms.updateVerdict(selectWholeHosts(unreachableWorkers::contains, workers), isAlive, nowMillis);
         Multiset<Integer> slowReports = HashMultiset.create();
         evidenceByReporter
                 .values()
@@ -92,12 +104,16 @@ public final class HealthAggregator {
         Set<Integer> slowWorkers = Set.copyOf(Sets.filter(
                 slowReports.elementSet(),
                 index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
-        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, workers);
+        Set<Integer> wholeHosts = extendToHosts(
+                unreachableWorkers,
+                findSilentHostWorkers(workers, Math.ceilDiv(getRequiredWeight(workers), 3)),
+                workers);
         return new ClusterHealth(
                 wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
                 findReporters(HealthReport::isStopping),
                 slowWorkers.size() <= maxCount ? slowWorkers : Set.of(),
-                findReporters(HealthReport::isDiskStalled));
+                findReporters(HealthReport::isDiskStalled),
+                degradedWorkers);
     }
 
     private Set<Integer> findReporters(Predicate<HealthReport> predicate) {
@@ -105,11 +121,38 @@ public final class HealthAggregator {
                 .keySet());
     }
 
-    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, long nowMillis) {
-        long cutoffMillis = nowMillis - falseAlarms.getDelayMillis(nowMillis);
+    private Set<Integer> findSilentHostWorkers(List<Worker> workers, int minLinkCount) {
+        Multiset<Integer> targets = HashMultiset.create();
+        evidenceByReporter
+                .values()
+                .forEach(evidence -> targets.addAll(evidence.brokenSinceMillis().keySet()));
+        return selectWholeHosts(index -> targets.count(index) >= minLinkCount, workers);
+    }
+
+    /** Returns the live workers of each host that has several, all of which satisfy {@code predicate}. */
+    private static Set<Integer> selectWholeHosts(IntPredicate predicate, List<Worker> workers) {
+        return workers.stream()
+                .filter(Worker::isAlive)
+                .collect(Collectors.groupingBy(worker -> worker.identity().host()))
+                .values()
+                .stream()
+                .filter(hostWorkers -> hostWorkers.size() > 1
+                        && hostWorkers.stream().allMatch(worker -> predicate.test(worker.index())))
+                .flatMap(List::stream)
+                .map(Worker::index)
+                .collect(Collectors.toSet());
+    }
+
+    private static int getRequiredWeight(List<Worker> workers) {
+        return Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
+    }
+
+    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, Set<Integer> silentHostWorkers, long nowMillis) {
         Set<BrokenLink> links = new HashSet<>();
         evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
                 .forEach((workerIndex, sinceMillis) -> {
+                    FalseAlarms alarms = silentHostWorkers.contains(workerIndex) ? hostFalseAlarms : falseAlarms;
+                    long cutoffMillis = nowMillis - alarms.getDelayMillis(nowMillis);
                     if (isAlive.test(workerIndex) && sinceMillis <= cutoffMillis) {
                         links.add(new BrokenLink(reporter, workerIndex, cutoffMillis - sinceMillis));
                     }
@@ -119,7 +162,7 @@ public final class HealthAggregator {
 
     /** Stops at one worker more than {@code maxCount}. A coordinator in the cover is not returned. */
     private static Set<Integer> coverBrokenLinks(Set<BrokenLink> links, List<Worker> workers, int maxCount) {
-        int requiredWeight = Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
+        int requiredWeight = getRequiredWeight(workers);
         ListMultimap<Integer, BrokenLink> linksByNode = ArrayListMultimap.create();
         Multiset<Integer> weights = HashMultiset.create();
         Multiset<Integer> targets = HashMultiset.create();
@@ -163,13 +206,14 @@ public final class HealthAggregator {
         return link.durationMillis() >= PERSISTENCE_MILLIS / 2 ? Math.ceilDiv(requiredWeight, 2) : 1;
     }
 
-    /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. */
-    private static Set<Integer> extendToHosts(Set<Integer> workerIndexes, List<Worker> workers) {
+    /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. One suffices on a host of {@code suspectedWorkers}, so that no retry moves to a worker whose verdict comes a moment later. */
+    private static Set<Integer> extendToHosts(
+            Set<Integer> workerIndexes, Set<Integer> suspectedWorkers, List<Worker> workers) {
         Multiset<String> hosts = HashMultiset.create(Iterables.transform(
                 workerIndexes, index -> workers.get(index).identity().host()));
         return workers.stream()
                 .filter(worker -> workerIndexes.contains(worker.index())
-                        || hosts.count(worker.identity().host()) > 1)
+                        || hosts.count(worker.identity().host()) > (suspectedWorkers.contains(worker.index()) ? 0 : 1))
                 .map(Worker::index)
                 .collect(Collectors.toSet());
     }

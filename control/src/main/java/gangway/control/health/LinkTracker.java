@@ -1,9 +1,13 @@
 package gangway.control.health;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +30,8 @@ public final class LinkTracker {
     static final long MIN_TIMEOUT_TICKS = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
     static final long MAX_TIMEOUT_TICKS = SilenceDetector.countTicks(MAX_TIMEOUT);
     static final long PROBE_INTERVAL_TICKS = 5;
+    static final long SILENT_HOST_TIMEOUT_TICKS = Timeouts.WORKER_TIMEOUT_FACTOR;
+    private static final int MIN_SILENT_HOST_LINK_COUNT = 2;
 
     /** Most links of a wide shuffle are silent, so only a sample is probed until some probes get no answer. */
     static final int MIN_PROBES_PER_TICK = 4;
@@ -35,6 +41,9 @@ public final class LinkTracker {
     /** Halves the timeout in 7 s of traffic. */
     private static final double TIMEOUT_DECAY_PER_TICK = 0.98;
 
+    /** Halves the timeout of a host in 70 s of traffic, because a hypervisor that has stopped one host will stop others. */
+    private static final double HOST_TIMEOUT_DECAY_PER_TICK = 0.998;
+
     /** Ends the probes of a worker that has left for good. */
     private static final long MAX_SILENT_TICKS = SilenceDetector.countTicks(Duration.ofMinutes(10));
 
@@ -42,6 +51,10 @@ public final class LinkTracker {
     public interface Network {
         /** Returns whether any byte has arrived from the worker since the previous tick. */
         boolean hasReceived(int workerIndex);
+
+        /** Returns the worker's host, or null if it is that of this node. */
+        @Nullable
+        String findRemoteHost(int workerIndex);
 
         /** The future fails if the connection is lost, or after {@link #MAX_TIMEOUT}. */
         Future<?> sendProbe(int workerIndex);
@@ -58,6 +71,7 @@ public final class LinkTracker {
 
         long probeAgeTicks;
         boolean isSlow;
+        boolean isHostSilent;
     }
 
     private final Network network;
@@ -66,6 +80,8 @@ public final class LinkTracker {
     private final Map<Integer, Link> linksByWorker = new LinkedHashMap<>();
 
     private double timeoutTicks = (double) MAX_TIMEOUT_TICKS;
+
+    private double hostTimeoutTicks = (double) SILENT_HOST_TIMEOUT_TICKS;
 
     public LinkTracker(Network network) {
         this.network = network;
@@ -81,11 +97,21 @@ public final class LinkTracker {
     }
 
     public void advanceTick() {
-        boolean hasHealthyLink = linksByWorker
-                .entrySet()
-                .removeIf(entry -> !updateLink(entry.getValue(), network.hasReceived(entry.getKey())));
+        Set<String> heardHosts = new HashSet<>();
+        boolean hasHealthyLink = linksByWorker.entrySet().removeIf(entry -> {
+            boolean hasReceived = network.hasReceived(entry.getKey());
+            boolean isWatched = updateLink(entry.getValue(), hasReceived);
+            String host = network.findRemoteHost(entry.getKey());
+            if (hasReceived && host != null) {
+                heardHosts.add(host);
+            }
+            return !isWatched;
+        });
+        markSilentHosts(heardHosts);
         if (hasHealthyLink) {
             timeoutTicks = Math.max((double) MIN_TIMEOUT_TICKS, TIMEOUT_DECAY_PER_TICK * timeoutTicks);
+            hostTimeoutTicks =
+                    Math.max((double) SILENT_HOST_TIMEOUT_TICKS, HOST_TIMEOUT_DECAY_PER_TICK * hostTimeoutTicks);
         }
         long suspectCount = linksByWorker.values().stream()
                 .filter(link -> link.unansweredTicks > 0 || link.isSlow)
@@ -101,9 +127,11 @@ public final class LinkTracker {
 
     /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
     public Set<Integer> findBrokenLinks(Duration minTimeout) {
-        long ticks =
-                Math.min(MAX_TIMEOUT_TICKS, Math.max(Math.round(timeoutTicks), SilenceDetector.countTicks(minTimeout)));
-        return Set.copyOf(Maps.filterValues(linksByWorker, link -> link.unansweredTicks >= ticks)
+        long minTicks = Math.min(MAX_TIMEOUT_TICKS, SilenceDetector.countTicks(minTimeout));
+        return Set.copyOf(Maps.filterValues(
+                        linksByWorker,
+                        link -> link.unansweredTicks
+                                >= Math.max(minTicks, link.isHostSilent ? 1 : Math.round(timeoutTicks)))
                 .keySet());
     }
 
@@ -114,10 +142,38 @@ public final class LinkTracker {
                         .keySet());
     }
 
+    /**
+     * Congestion and collections silence single connections, so a host none of whose workers answer needs no long timeout. This
+     * node must hear another host meanwhile, because it may be the one that is late.
+     */
+    private void markSilentHosts(Set<String> heardHosts) {
+        ListMultimap<String, Link> linksByHost = ArrayListMultimap.create();
+        linksByWorker.forEach((workerIndex, link) -> {
+            link.isHostSilent &= link.unansweredTicks > 0;
+            String host = network.findRemoteHost(workerIndex);
+            if (host != null && !heardHosts.isEmpty() && !heardHosts.contains(host)) {
+                linksByHost.put(host, link);
+            }
+        });
+        for (Collection<Link> links : linksByHost.asMap().values()) {
+            long unansweredCount = links.stream()
+                    .filter(link -> link.unansweredTicks >= Math.round(hostTimeoutTicks))
+                    .count();
+            if (unansweredCount >= MIN_SILENT_HOST_LINK_COUNT
+                    && links.stream().allMatch(link -> link.silentTicks >= SILENT_TICKS_BEFORE_PROBE)) {
+                links.forEach(link -> link.isHostSilent = true);
+            }
+        }
+    }
+
     /** Returns whether the link still needs to be watched. */
     private boolean updateLink(Link link, boolean hasReceived) {
         if (hasReceived && link.unansweredTicks < MAX_TIMEOUT_TICKS) {
             timeoutTicks = Math.clamp(2.0 * link.unansweredTicks, timeoutTicks, (double) MAX_TIMEOUT_TICKS);
+            if (link.isHostSilent) {
+                hostTimeoutTicks =
+                        Math.clamp(2.0 * (link.unansweredTicks + 1), hostTimeoutTicks, (double) MAX_TIMEOUT_TICKS);
+            }
         }
         link.silentTicks = hasReceived ? 0 : link.silentTicks + 1;
         if (link.probe == null) {

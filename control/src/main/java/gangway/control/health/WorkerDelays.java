@@ -2,6 +2,7 @@ package gangway.control.health;
 
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,9 @@ final class WorkerDelays {
     /** Tickets may wait for their team's limit, so queued work counts only up to this multiple of the reported delay. */
     private static final double MAX_QUEUED_WORK_PER_DELAY = 10;
 
+    /** For this long after the loss of a worker, plans even out their work. Then the reported delays show the new load. */
+    static final long REBALANCING_MILLIS = 10_000;
+
     private static final double OVERLOAD_FACTOR = 2;
     private static final double MIN_OVERLOAD_NANOS = 500_000_000;
 
@@ -44,12 +48,44 @@ final class WorkerDelays {
     private final Map<Integer, Delay> delaysByWorker = new ConcurrentHashMap<>();
     private final Map<Integer, QueuedWork> queuedWorkByWorker = new ConcurrentHashMap<>();
 
+    /** The work of this coordinator's plans since the start of the rebalancing. */
+    private final Map<Integer, Double> plannedNanosByWorker = new ConcurrentHashMap<>();
+
+    private volatile long rebalancingEndMillis = Long.MIN_VALUE;
+
     void recordDelay(int workerIndex, long delayNanos, long nowMillis) {
         delaysByWorker.put(workerIndex, new Delay(delayNanos, nowMillis + MAX_AGE_MILLIS));
     }
 
     void addQueuedWork(int workerIndex, double nanos, long plannedAtMillis) {
         queuedWorkByWorker.merge(workerIndex, new QueuedWork(nanos, plannedAtMillis), QueuedWork::addWork);
+        if (nanos > 0 && plannedAtMillis < rebalancingEndMillis) {
+            plannedNanosByWorker.merge(workerIndex, nanos, Double::sum);
+        }
+    }
+
+    /**
+     * The shards of a missing worker fall to the few workers with their other replicas, and all repeated attempts are planned
+     * before any report shows that. The reports so far describe the attempts that have just failed, so only their median remains.
+     */
+    synchronized void startRebalancing(long nowMillis) {
+        if (nowMillis >= rebalancingEndMillis) {
+            plannedNanosByWorker.clear();
+        }
+        rebalancingEndMillis = nowMillis + REBALANCING_MILLIS;
+        List<Long> knownNanos = delaysByWorker.values().stream()
+                .filter(delay -> nowMillis <= delay.expiryMillis())
+                .map(Delay::nanos)
+                .toList();
+        if (!knownNanos.isEmpty()) {
+            long medianNanos = (long) Quantiles.median().compute(knownNanos);
+            delaysByWorker.replaceAll((_, delay) -> new Delay(medianNanos, delay.expiryMillis()));
+        }
+    }
+
+    /** Returns the CPU time per core that plans have given the worker during the current rebalancing, or NaN if there is none. */
+    double getPlannedNanos(int workerIndex, long nowMillis) {
+        return nowMillis < rebalancingEndMillis ? plannedNanosByWorker.getOrDefault(workerIndex, 0.0) : Double.NaN;
     }
 
     /** Returns whether a worker outside {@code ignoredWorkers} has a far longer delay than the median worker. */

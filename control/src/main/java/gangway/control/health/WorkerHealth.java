@@ -29,7 +29,11 @@ public final class WorkerHealth {
     private volatile Set<Integer> brokenLinks = Set.of();
     private volatile Set<Integer> slowWorkers = Set.of();
 
-    public void setClusterHealth(ClusterHealth health) {
+    public void setClusterHealth(ClusterHealth health, long nowMillis) {
+        if (!clusterHealth.unreachableWorkers().containsAll(health.unreachableWorkers())
+                || !clusterHealth.degradedWorkers().containsAll(health.degradedWorkers())) {
+            delays.startRebalancing(nowMillis);
+        }
         clusterHealth = health;
     }
 
@@ -44,6 +48,9 @@ public final class WorkerHealth {
             case FailureCause.DiskFault fault -> List.of(fault.workerIndex());
             default -> List.of();
         };
+        if (!workerIndexes.isEmpty() && !getSuspectedWorkers().containsAll(workerIndexes)) {
+            delays.startRebalancing(nowMillis);
+        }
         workerIndexes.forEach(workerIndex -> suspicionExpiriesByWorker.put(workerIndex, nowMillis + SUSPICION_MILLIS));
         return workerIndexes;
     }
@@ -85,6 +92,10 @@ public final class WorkerHealth {
         return clusterHealth.stalledWorkers();
     }
 
+    public Set<Integer> getDegradedWorkers() {
+        return clusterHealth.degradedWorkers();
+    }
+
     /** Returns the workers on which an attempt would probably fail. */
     public Set<Integer> getSuspectedWorkers() {
         Set<Integer> workerIndexes = new HashSet<>(suspicionExpiriesByWorker.keySet());
@@ -95,7 +106,7 @@ public final class WorkerHealth {
     }
 
     /**
-     * Returns the workers that one plan avoids. It omits slow and new workers while a worker is merely suspected, because a plan
+     * Returns the workers that one plan avoids. It omits slow, degraded and new workers while a worker is merely suspected, because a plan
      * chooses among avoided workers by their delays, which do not show a suspicion.
      *
      * <p>It also omits slow workers while another one is overloaded. The replicas of a hot shard all seem slow, and avoiding some
@@ -104,13 +115,20 @@ public final class WorkerHealth {
     public Set<Integer> drawAvoidedWorkers(int workerCount, RandomGenerator random, long nowMillis) {
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (getUnreachableWorkers().containsAll(workerIndexes)) {
+            workerIndexes.addAll(getDegradedWorkers());
             Set<Integer> allSlowWorkers = Sets.union(clusterHealth.slowWorkers(), slowWorkers);
-            if (!allSlowWorkers.isEmpty() && !delays.hasOverloadedWorker(allSlowWorkers, nowMillis)) {
+            if (!allSlowWorkers.isEmpty()
+                    && !delays.hasOverloadedWorker(Sets.union(allSlowWorkers, getDegradedWorkers()), nowMillis)) {
                 workerIndexes.addAll(allSlowWorkers);
             }
             workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, random, nowMillis));
         }
         return workerIndexes;
+    }
+
+    /** See {@link WorkerDelays#getPlannedNanos}. */
+    public double getPlannedNanos(int workerIndex, long nowMillis) {
+        return delays.getPlannedNanos(workerIndex, nowMillis);
     }
 
     /** Returns how long a task currently waits on the worker: infinity if it is unreachable, or NaN if that is unknown. */

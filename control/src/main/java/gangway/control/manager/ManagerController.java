@@ -5,6 +5,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ReleaseVersion;
 import gangway.control.health.HealthAggregator;
+import gangway.control.health.SpeedMonitor;
 import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.CommandBatch;
@@ -15,12 +16,15 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.RecoveryPins;
+import gangway.control.protocol.WorkerMessage;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +53,7 @@ public final class ManagerController {
     private final String name;
     private final Executor backgroundExecutor;
     private final HealthAggregator healthAggregator = new HealthAggregator();
+    private final SpeedMonitor speedMonitor = new SpeedMonitor();
     private final ManagerContext context;
     private final CoordinatorMonitor coordinatorMonitor;
     private final WorkerMonitor workerMonitor;
@@ -137,6 +142,12 @@ public final class ManagerController {
             case ManagerMessage.HealthReport report ->
                 healthAggregator.addReport(
                         sender, report, context.state.getCatalog().workers(), nowMillis);
+            case ManagerMessage.SpeedReport report -> {
+                speedMonitor.addReport(report, nowMillis);
+                if (report.isTest()) {
+                    updateHealth(nowMillis);
+                }
+            }
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
             case ManagerMessage.SpaceShortage shortage -> workerMonitor.onSpaceShortage(shortage, timeMillis);
@@ -289,7 +300,19 @@ public final class ManagerController {
 
     private void updateHealth(long nowMillis) {
         Catalog catalog = context.state.getCatalog();
-        ClusterHealth updated = healthAggregator.computeHealth(catalog.workers(), nowMillis);
+        Set<Integer> testedWorkers = speedMonitor.updateVerdict(catalog.workers(), nowMillis);
+        ClusterHealth updated =
+                healthAggregator.computeHealth(catalog.workers(), speedMonitor.getDegradedWorkers(), nowMillis);
+        if (context.isLeader()) {
+            Set<Integer> degradedWorkers = updated.degradedWorkers();
+            // A worker learns of its verdict at once.
+            for (int workerIndex : new TreeSet<>(
+                    Sets.union(testedWorkers, Sets.difference(degradedWorkers, health.degradedWorkers())))) {
+                context.messages.add(new OutboundMessage.ToWorker(
+                        catalog.getWorker(workerIndex).getAddress(),
+                        new WorkerMessage.SpeedTestRequest(degradedWorkers.contains(workerIndex))));
+            }
+        }
         if (context.isLeader() && !updated.equals(health)) {
             for (CoordinatorRecord coordinator : context.state.getCoordinators().listCoordinators()) {
                 if (coordinator.hasLease()) {
@@ -300,6 +323,12 @@ public final class ManagerController {
             Sets.difference(updated.unreachableWorkers(), health.unreachableWorkers())
                     .forEach(workerIndex -> context.warnings.accept(
                             "avoiding " + catalog.getWorkerName(workerIndex) + ": some of its links are down"));
+            Sets.difference(updated.degradedWorkers(), health.degradedWorkers())
+                    .forEach(workerIndex -> context.warnings.accept("avoiding " + catalog.getWorkerName(workerIndex)
+                            + ": it is slow, because " + speedMonitor.describeCause(workerIndex)));
+            Sets.difference(health.degradedWorkers(), updated.degradedWorkers())
+                    .forEach(workerIndex ->
+                            context.warnings.accept(catalog.getWorkerName(workerIndex) + " is no longer slow"));
         }
         health = updated;
     }

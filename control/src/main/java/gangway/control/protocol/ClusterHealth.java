@@ -8,11 +8,13 @@ import java.util.Set;
  * @param unreachableWorkers workers that some other nodes can't reach
  * @param stoppingWorkers workers that finish their queries before a planned exit
  * @param stalledWorkers workers whose disks complete no sync
+ * @param degradedWorkers workers whose machines have proved far slower than the others, whatever their load
  */
 public record ClusterHealth(
         Set<Integer> unreachableWorkers,
         Set<Integer> stoppingWorkers,
         Set<Integer> slowWorkers,
-        Set<Integer> stalledWorkers) {
-    public static final ClusterHealth HEALTHY = new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of());
+        Set<Integer> stalledWorkers,
+        Set<Integer> degradedWorkers) {
+    public static final ClusterHealth HEALTHY = new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
 }

@@ -17,6 +17,7 @@ public sealed interface ManagerMessage
                 ManagerMessage.CatalogRequest,
                 ManagerMessage.Heartbeat,
                 ManagerMessage.HealthReport,
+                ManagerMessage.SpeedReport,
                 ManagerMessage.StorageReport,
                 ManagerMessage.SpaceShortage {
 
@@ -116,4 +117,14 @@ public sealed interface ManagerMessage
 
     /** A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history. */
     record SpaceShortage(String workerName, long bootId) implements ManagerMessage {}
+
+    /**
+     * A worker's measurement of its machine. The segments are those of the host's TCP connections in about the last second.
+     *
+     * @param isTest whether it answers a {@link WorkerMessage.SpeedTestRequest}, and is no observation of running queries
+     * @param cpuSlowdown the elapsed time for each unit of CPU time
+     */
+    record SpeedReport(
+            int workerIndex, boolean isTest, double cpuSlowdown, long sentSegmentCount, long retransmittedSegmentCount)
+            implements ManagerMessage {}
 }

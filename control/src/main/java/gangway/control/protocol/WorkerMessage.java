@@ -25,6 +25,9 @@ public sealed interface WorkerMessage {
 
     record RegistrationRefusal(long bootId, String reason) implements WorkerMessage {}
 
+    /** Asks for a {@link ManagerMessage.SpeedReport}. {@code isDegraded} is the current verdict on the worker. */
+    record SpeedTestRequest(boolean isDegraded) implements WorkerMessage {}
+
     /** Shows that a coordinator with long-running grants on this worker is alive. */
     record CoordinatorHeartbeat(int coordinatorId) implements WorkerMessage {}
 }

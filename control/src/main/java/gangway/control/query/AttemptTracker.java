@@ -24,6 +24,9 @@ public final class AttemptTracker {
     /** Each attempt waits this much longer on a broken link, so that false alarms can't use up a ticket's attempts. */
     private static final Duration LINK_TIMEOUT_PER_ATTEMPT = Duration.ofSeconds(1);
 
+    /** A slow worker must never use up a ticket's attempts. */
+    private static final int MAX_DELAYED_ATTEMPT = 4;
+
     /** The progress of an attempt. */
     public enum State {
         RUNNING,
@@ -139,6 +142,14 @@ public final class AttemptTracker {
             fail(new FailureCause.NodeLoss(
                     "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(unreachableWorker)),
                     List.of()));
+        }
+    }
+
+    /** Fails a repeatable attempt that waits for {@code degradedWorker}, unless the ticket has had several grants. */
+    public void onDelayed(int degradedWorker) {
+        if (!isOutcomeKnown() && pendingWorkers.contains(degradedWorker) && grant.attempt() <= MAX_DELAYED_ATTEMPT) {
+            fail(new FailureCause.NodeLoss(
+                    "worker \"%s\" is slow".formatted(workerNames.apply(degradedWorker)), List.of()));
         }
     }
 

@@ -130,6 +130,11 @@ public final class WorkerController {
                     effects.add(new WorkerEffect.RegistrationRefused(reason));
                 }
             }
+            case WorkerMessage.SpeedTestRequest(boolean isDegraded) -> {
+                if (ledger.getRegistrationIndex() != 0) {
+                    effects.add(new WorkerEffect.RunSpeedTest(isDegraded));
+                }
+            }
             case WorkerMessage.CoordinatorHeartbeat(int coordinatorId) ->
                 ledger.onCoordinatorHeard(coordinatorId, nowMillis);
         }

@@ -15,6 +15,9 @@ public sealed interface WorkerEffect {
     /** The host reports {@code reason} and exits. */
     record RegistrationRefused(String reason) implements WorkerEffect {}
 
+    /** The host measures its machine, and sends the managers a {@link ManagerMessage.SpeedReport}. */
+    record RunSpeedTest(boolean isDegraded) implements WorkerEffect {}
+
     /** The threads are reserved. The host runs the tasks, and calls {@code onGrantExited} when all have exited. */
     record StartGrant(WorkerGrant grant) implements WorkerEffect {}
 

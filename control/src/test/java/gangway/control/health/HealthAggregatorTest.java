@@ -9,6 +9,7 @@ import gangway.control.protocol.ManagerMessage.HealthReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,14 @@ final class HealthAggregatorTest {
     void avoidsTheWholeHostOfSeveralUnreachableWorkers() {
         reportLastingLinks(10, 4, 5);
         reportLastingLinks(20, 4, 5);
+
+        assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
+    }
+
+    @Test
+    void avoidsTheWholeHostOfOneUnreachableWorkerIfTheOthersAreSilentToo() {
+        reportFromPeers(0, 4);
+        IntStream.range(16, 20).forEach(reporter -> reportLinks(0, reporter, 4, 5, 6, 7));
 
         assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
     }
@@ -107,6 +116,52 @@ final class HealthAggregatorTest {
         assertThat(findUnreachableWorkers(60_000)).containsExactly(7);
     }
 
+    @Test
+    void delaysTheVerdictOnAHostOnlyAfterAFalseAlarmOnAHost() {
+        reportFromPeers(0, 0);
+        assertThat(findUnreachableWorkers(0)).containsExactly(0);
+        reportFromPeers(500);
+        assertThat(findUnreachableWorkers(500)).isEmpty();
+
+        reportFromPeers(600, 4, 5, 6, 7);
+        assertThat(findUnreachableWorkers(600)).containsExactlyInAnyOrder(4, 5, 6, 7);
+        reportFromPeers(700);
+        assertThat(findUnreachableWorkers(700)).isEmpty();
+
+        reportFromPeers(800, 8, 9, 10, 11);
+        assertThat(findUnreachableWorkers(800)).isEmpty();
+    }
+
+    @Test
+    void blamesMoreThanAnEighthOfTheWorkersOnlyIfTheyShareARack() {
+        Integer[] silentWorkers = IntStream.range(0, 8).boxed().toArray(Integer[]::new);
+        reportFromPeers(0, silentWorkers);
+
+        assertThat(aggregator
+                        .computeHealth(assignRacks(index -> index / 4 % 4), Set.of(), 0)
+                        .unreachableWorkers())
+                .isEmpty();
+        assertThat(aggregator
+                        .computeHealth(assignRacks(index -> index / 8), Set.of(), 0)
+                        .unreachableWorkers())
+                .containsExactlyInAnyOrder(silentWorkers);
+    }
+
+    private List<Worker> assignRacks(IntUnaryOperator rackByWorker) {
+        return workers.stream()
+                .map(worker -> new Worker(
+                        worker.index(),
+                        worker.identity().withRack("rack-" + rackByWorker.applyAsInt(worker.index())),
+                        1,
+                        true,
+                        Worker.Membership.ACTIVE))
+                .toList();
+    }
+
+    private void reportFromPeers(long nowMillis, Integer... silentWorkers) {
+        IntStream.range(16, 32).forEach(reporter -> reportLinks(nowMillis, reporter, silentWorkers));
+    }
+
     private void reportLastingLinks(int reporter, Integer... peers) {
         reportLinks(-HealthAggregator.PERSISTENCE_MILLIS / 2, reporter, peers);
         reportLinks(0, reporter, peers);
@@ -119,6 +174,6 @@ final class HealthAggregatorTest {
     }
 
     private Set<Integer> findUnreachableWorkers(long nowMillis) {
-        return aggregator.computeHealth(workers, nowMillis).unreachableWorkers();
+        return aggregator.computeHealth(workers, Set.of(), nowMillis).unreachableWorkers();
     }
 }

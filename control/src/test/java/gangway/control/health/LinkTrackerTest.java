@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LinkTrackerTest implements LinkTracker.Network {
     private static final int WORKER = 7;
@@ -104,9 +106,45 @@ final class LinkTrackerTest implements LinkTracker.Network {
         assertThat(probes).hasSize(400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "8, false", "99, false"})
+    void shortensTheTimeoutOfASilentHostOnlyWhileAnotherHostSends(int sendingWorker, boolean isBroken) {
+        sendingWorkers.add(sendingWorker);
+        for (long tick = 0;
+                tick < LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.SILENT_HOST_TIMEOUT_TICKS;
+                tick++) {
+            List.of(6, 7, 8, 0).forEach(tracker::watchLink);
+            tracker.advanceTick();
+        }
+
+        assertThat(tracker.findBrokenLinks(Duration.ZERO)).isEqualTo(isBroken ? Set.of(6, 7, 8) : Set.of());
+        assertThat(tracker.findBrokenLinks(Duration.ofSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void extendsTheTimeoutOfHostsAfterOneHasStalled() {
+        for (int round = 0; round < 2; round++) {
+            sendingWorkers.add(0);
+            for (int tick = 0; tick < 4; tick++) {
+                List.of(6, 7, 0).forEach(tracker::watchLink);
+                tracker.advanceTick();
+            }
+            assertThat(tracker.findBrokenLinks(Duration.ZERO)).hasSize(round == 0 ? 2 : 0);
+            sendingWorkers.addAll(List.of(6, 7));
+            tracker.advanceTick();
+            List.of(6, 7).forEach(tracker::forgetLink);
+            sendingWorkers.clear();
+        }
+    }
+
     @Override
     public boolean hasReceived(int workerIndex) {
         return sendingWorkers.contains(workerIndex);
+    }
+
+    @Override
+    public String findRemoteHost(int workerIndex) {
+        return "host-" + workerIndex / 3;
     }
 
     @Override

@@ -14,8 +14,34 @@ class WorkerHealthTest {
     private final WorkerHealth health = new WorkerHealth();
 
     @Test
+    void avoidsADegradedWorkerEvenIfAnotherIsOverloaded() {
+        health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(SLOW_WORKER)), 0);
+        for (int worker = 0; worker < WORKER_COUNT; worker++) {
+            health.recordDelay(worker, worker == 0 ? 9_000_000_000L : 1_000_000_000, 0);
+        }
+
+        assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).containsExactly(SLOW_WORKER);
+    }
+
+    @Test
+    void countsPlannedWorkInsteadOfEarlierDelaysAfterAVerdict() {
+        for (int worker = 0; worker <= 4; worker++) {
+            health.recordDelay(worker, 1_000L * worker, 0);
+        }
+        assertThat(health.getPlannedNanos(1, 0)).isNaN();
+
+        health.setClusterHealth(new ClusterHealth(Set.of(7), Set.of(), Set.of(), Set.of(), Set.of()), 0);
+        health.addQueuedWork(1, 500, 0);
+        health.addQueuedWork(1, -500, 0);
+
+        assertThat(health.getDelayNanos(4, 0)).isEqualTo(2_000);
+        assertThat(health.getPlannedNanos(1, 0)).isEqualTo(500);
+        assertThat(health.getPlannedNanos(1, WorkerDelays.REBALANCING_MILLIS)).isNaN();
+    }
+
+    @Test
     void avoidsASlowWorkerUnlessAnotherIsOverloaded() {
-        health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of()));
+        health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of()), 0);
         for (int worker = 0; worker < WORKER_COUNT; worker++) {
             health.recordDelay(worker, worker == SLOW_WORKER ? 9_000_000_000L : 1_000_000_000, 0);
         }

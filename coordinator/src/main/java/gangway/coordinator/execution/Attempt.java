@@ -79,6 +79,7 @@ final class Attempt {
     /** The workers that the plan had to use although they were unreachable. */
     private final Set<Integer> initiallyUnreachableWorkers;
 
+    private final Set<Integer> initiallyDegradedWorkers;
     private final List<QueryReport> reports = new ArrayList<>();
     private final List<WorkerHealth.Sample> samples = new ArrayList<>();
     private @Nullable InputSender inputSender;
@@ -106,10 +107,8 @@ final class Attempt {
         this.listener = listener;
         this.spool = spool;
         initiallyUnreachableWorkers = services.workers().getHealth().getUnreachableWorkers();
-        tracker = new AttemptTracker(
-                grant,
-                catalog::getWorkerName,
-                workerIndex -> sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex)));
+        initiallyDegradedWorkers = services.workers().getHealth().getDegradedWorkers();
+        tracker = new AttemptTracker(grant, catalog::getWorkerName, this::sendCancel);
     }
 
     Grant getGrant() {
@@ -133,8 +132,12 @@ final class Attempt {
     void startRun(QuerySpecification specification, SplitRun next) {
         next.spool().setRevocationListener(error -> fail(new FailureCause.SpaceShortage(error)));
         int splitIndex = tracker.getNextSplitIndex();
-        StartMessages startMessages =
-                new StartMessages(specification, next.plan(), next.readCatalog(), next.input() != null);
+        StartMessages startMessages = new StartMessages(
+                specification,
+                next.plan(),
+                next.readCatalog(),
+                next.input() != null,
+                services.workers().getHealth().getDegradedWorkers());
         if (next.plan().equals(plan)
                 && splitIndex == 0
                 && plan.findWrite() == null
@@ -222,6 +225,16 @@ final class Attempt {
         performTransition();
     }
 
+    /** A degraded worker delays the attempt. A retry helps only if its plan can avoid that worker. */
+    synchronized void onDelayed(int workerIndex) {
+        if (isRepeatable()
+                && services.workers().getHealth().getDegradedWorkers().contains(workerIndex)
+                && !initiallyDegradedWorkers.contains(workerIndex)) {
+            tracker.onDelayed(workerIndex);
+            performTransition();
+        }
+    }
+
     synchronized void onConnectionLost(NodeAddress address) {
         tracker.onWorkersLost(
                 workerIndex -> getAddress(workerIndex).equals(address), "the connection to worker \"%s\" was lost");
@@ -254,12 +267,15 @@ final class Attempt {
 
     /** The worker is an end of a broken link on which this attempt waits. A retry helps only if its plan avoids the worker. */
     private void failIfUnreachable(int workerIndex) {
-        boolean isRepeatable = !isResultLarge && inputSender == null;
-        if (isRepeatable
+        if (isRepeatable()
                 && services.workers().getHealth().getUnreachableWorkers().contains(workerIndex)
                 && !initiallyUnreachableWorkers.contains(workerIndex)) {
             tracker.onLinkBroken(workerIndex);
         }
+    }
+
+    private boolean isRepeatable() {
+        return !isResultLarge && (inputSender == null || inputSender.isRepeatable());
     }
 
     private void openStreams(SplitRun next, int splitIndex, StartMessages startMessages) {
@@ -390,6 +406,11 @@ final class Attempt {
             services.workers().recordFailure(new FailureCause.NodeLoss(failure.error(), tracker.listLostWorkers()));
         }
         listener.onAttemptEnded(this, new Result(failure, unconfirmedWorkers, reports));
+    }
+
+    private void sendCancel(int workerIndex) {
+        boolean isNodeLoss = tracker.getFailure() instanceof FailureCause.NodeLoss;
+        sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex, isNodeLoss));
     }
 
     private void sendToWorker(int workerIndex, Object message) {

@@ -48,6 +48,10 @@ final class PlanSelector {
     private double uncorrectedCpuNanos;
     private @Nullable DistributedPlan plan;
     private @Nullable QueuedPlan queuedPlan;
+
+    /** The current plan uses these workers only where it has no choice. */
+    private Set<Integer> knownDegradedWorkers = Set.of();
+
     private int suspicionReplanCount;
     private boolean sharesThreads;
 
@@ -78,6 +82,7 @@ final class PlanSelector {
 
     DistributedPlan createPlan(Catalog catalog) {
         removeQueuedPlan();
+        knownDegradedWorkers = health.getDegradedWorkers();
         plan = callPlanner(catalog);
         queuedPlan = QueuedPlan.addTasks(health, plan.tasks(), catalog, NodeTimer.readClockMillis());
         return plan;
@@ -133,6 +138,7 @@ final class PlanSelector {
                         Math.min(maxThreadCount, work.maxThreadsPerWorker()),
                         avoidedWorkers,
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
+                        workerIndex -> health.getPlannedNanos(workerIndex, nowMillis),
                         allowsRemoteWriters,
                         this::computeWorkFactor));
     }
@@ -199,10 +205,13 @@ final class PlanSelector {
         if (plan == null || !plan.isValid(catalog)) {
             return createPlan(catalog);
         }
-        if (!usesUnavailableWorker(plan.vector(), catalog)) {
+        ResourceVector vector = plan.vector();
+        boolean usesNewlyDegradedWorker = health.getDegradedWorkers().stream()
+                .anyMatch(workerIndex ->
+                        vector.getThreads(workerIndex) > 0 && !knownDegradedWorkers.contains(workerIndex));
+        if (!usesNewlyDegradedWorker && !usesUnavailableWorker(vector, catalog)) {
             return plan;
         }
-        ResourceVector vector = plan.vector();
         boolean usesDeadWorker = Arrays.stream(vector.getWorkers())
                 .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
         // A new plan usually costs an attempt, so changing suspicions could fail a ticket that has never run.

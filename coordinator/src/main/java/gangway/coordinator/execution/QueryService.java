@@ -118,6 +118,9 @@ public final class QueryService implements AutoCloseable {
             for (long grantIndex : keepAlive.grantIndexes()) {
                 routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive));
             }
+            for (long grantIndex : keepAlive.delayedGrantIndexes()) {
+                routeToAttempt(grantIndex, attempt -> attempt.onDelayed(keepAlive.workerIndex()));
+            }
         });
 
         endpoint.onConnectionLost(address -> notifyAttempts(attempt -> attempt.onConnectionLost(address)));
@@ -313,7 +316,7 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.DrainStarted() -> drainStart.complete(null);
             case CoordinatorEffect.TicketsErased(Event.TicketsErased erasure) -> eraser.onTicketsErased(erasure);
             case CoordinatorEffect.HealthUpdated(ClusterHealth health) ->
-                services.workers().getHealth().setClusterHealth(health);
+                services.workers().getHealth().setClusterHealth(health, NodeTimer.readClockMillis());
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
             default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);

@@ -12,6 +12,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import java.util.List;
+import java.util.Set;
 
 /** A plan that has no ticket, because it runs on the temporary workers of a warm-up, which {@code catalog} describes. */
 public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
@@ -26,7 +27,7 @@ public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
         long[] fences = new long[plan.vector().getWorkerCount()];
         Grant grant = new Grant(
                 0, 0, 1, 0, WarmUpScript.TEAM, Integer.MAX_VALUE, TEAM_WEIGHT, plan.vector(), fences, false, 0, 0, 0);
-        return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false)
+        return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false, Set.of())
                 .createMessages(
                         grant,
                         0,

@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ final class StartMessages {
     private final Catalog catalog;
     private final boolean hasInput;
     private final @Nullable CopyPassPlanner copy;
+    private final int[] degradedWorkers;
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
@@ -84,12 +86,18 @@ final class StartMessages {
         }
     }
 
-    StartMessages(QuerySpecification specification, DistributedPlan plan, Catalog catalog, boolean hasInput) {
+    StartMessages(
+            QuerySpecification specification,
+            DistributedPlan plan,
+            Catalog catalog,
+            boolean hasInput,
+            Set<Integer> degradedWorkers) {
         this.specification = specification;
         this.plan = plan;
         this.catalog = catalog;
         this.hasInput = hasInput;
         copy = specification.findCopyPassPlanner();
+        this.degradedWorkers = Ints.toArray(degradedWorkers);
         for (Stage stage : plan.stages()) {
             TaskStreams[] streams = new TaskStreams[stage.workers().length];
             Arrays.setAll(streams, _ -> new TaskStreams());
@@ -251,7 +259,8 @@ final class StartMessages {
                                 .mapToInt(Assignment::workerIndex)
                                 .filter(index -> catalog.getWorker(index).isAlive())
                                 .toArray(),
-                        DurabilityRule.findRequiredWorkers(catalog, table, shard)));
+                        DurabilityRule.findRequiredWorkers(catalog, table, shard),
+                        degradedWorkers));
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(

@@ -61,6 +61,7 @@ public final class StageScheduler {
      *
      * @param avoidedWorkers workers that get a task only if no other worker can run it
      * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+     * @param plannedNanosByWorker see {@link WorkLeveler}
      * @param allowsRemoteWriters whether another worker writes an {@code INSERT}'s shard whose replicas are all avoided
      * @param workFactorByEstimate maps the plan's estimated work to the factor that corrects it
      */
@@ -69,6 +70,7 @@ public final class StageScheduler {
             int threadLimit,
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
+            IntToDoubleFunction plannedNanosByWorker,
             boolean allowsRemoteWriters,
             DoubleUnaryOperator workFactorByEstimate,
             RandomGenerator random) {
@@ -77,8 +79,14 @@ public final class StageScheduler {
         this.workFactorByEstimate = workFactorByEstimate;
 
         WorkerGrid grid = new WorkerGrid(layout.getLiveWorkers(), avoidedWorkers);
-        workerAssigner =
-                new WorkerAssigner(layout, grid, avoidedWorkers, delayNanosByWorker, allowsRemoteWriters, random);
+        workerAssigner = new WorkerAssigner(
+                layout,
+                grid,
+                avoidedWorkers,
+                delayNanosByWorker,
+                new WorkLeveler(layout, plannedNanosByWorker),
+                allowsRemoteWriters,
+                random);
         exchangeRouter = new ExchangeRouter(grid);
     }
 

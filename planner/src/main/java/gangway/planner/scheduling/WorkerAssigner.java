@@ -34,6 +34,7 @@ final class WorkerAssigner {
     private final WorkerGrid grid;
     private final Set<Integer> avoidedWorkers;
     private final WorkerLoads loads;
+    private final WorkLeveler leveler;
     private final boolean allowsRemoteWriters;
     private final RandomGenerator random;
     private final BitSet usedWorkers = new BitSet();
@@ -43,6 +44,7 @@ final class WorkerAssigner {
             WorkerGrid grid,
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
+            WorkLeveler leveler,
             boolean allowsRemoteWriters,
             RandomGenerator random) {
         this.layout = layout;
@@ -50,6 +52,7 @@ final class WorkerAssigner {
         this.avoidedWorkers = avoidedWorkers;
         this.allowsRemoteWriters = allowsRemoteWriters;
         this.random = random;
+        this.leveler = leveler;
         loads = new WorkerLoads(layout.getLiveWorkers(), delayNanosByWorker, random);
     }
 
@@ -207,6 +210,10 @@ final class WorkerAssigner {
             workerByPartition = chooser.chooseEvenly();
         } else {
             workerByPartition = chooser.chooseByLoad(stage.divideWork(partitions, layout), stage.isShuffled());
+        }
+        if (!stage.isSleeping && leveler.isActive()) {
+            leveler.movePartitions(
+                    workerByPartition, candidatesByPartition, stage.divideWork(partitions, layout), usedWorkers);
         }
         if (isSmall && stage.root instanceof TableWrite write && stage.producers.getFirst().isSerial) {
             combineWriters(write.table(), workerByPartition);

@@ -7,8 +7,13 @@ import java.util.Map;
  * Tells a node that the worker still runs grants for which that node waits.
  *
  * @param brokenPeersByGrant the workers for which a grant waits, and to which the sender's links are broken
+ * @param delayedGrantIndexes the grants that would end sooner in another attempt, because the sender is degraded
  */
-public record KeepAlive(int workerIndex, List<Long> grantIndexes, Map<Long, List<Integer>> brokenPeersByGrant) {
+public record KeepAlive(
+        int workerIndex,
+        List<Long> grantIndexes,
+        Map<Long, List<Integer>> brokenPeersByGrant,
+        List<Long> delayedGrantIndexes) {
     /**
      * A worker's answer for the grants that it no longer runs.
      *

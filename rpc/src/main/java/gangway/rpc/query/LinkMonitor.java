@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
 import gangway.control.health.LinkTracker;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManagerMessage.HealthReport;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerSet;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Performs the I/O of a {@link LinkTracker}, and sends a node's evidence to the managers. Thread-safe. */
 public final class LinkMonitor {
     private static final long REPORT_INTERVAL_MILLIS = 1_000;
+    private static final int TEST_PROBE_COUNT = 400;
+    private static final int MAX_TEST_PEER_COUNT = 20;
 
     /** A request that a worker's I/O thread returns as its reply. */
     public record Probe() {}
@@ -46,6 +49,12 @@ public final class LinkMonitor {
             @Override
             public boolean hasReceived(int workerIndex) {
                 return !endpoint.isSilentSince(getAddress(workerIndex), previousTickNanos);
+            }
+
+            @Override
+            public @Nullable String findRemoteHost(int workerIndex) {
+                String host = getAddress(workerIndex).host();
+                return host.equals(endpoint.getLocalAddress().host()) ? null : host;
             }
 
             @Override
@@ -107,7 +116,31 @@ public final class LinkMonitor {
                 || (evidence != null && nowMillis - sentAtMillis >= REPORT_INTERVAL_MILLIS)) {
             sentEvidence = evidence;
             sentAtMillis = nowMillis;
-            managers.forEach(manager -> endpoint.send(manager, report));
+            sendToManagers(report);
+        }
+    }
+
+    public void sendToManagers(ManagerMessage message) {
+        managers.forEach(manager -> endpoint.send(manager, message));
+    }
+
+    /** Sends a few hundred packets to earlier peers, so that this host's retransmissions show a loss even without queries. */
+    public void sendTestTraffic() {
+        List<NodeAddress> peers;
+        synchronized (this) {
+            peers = addressesByWorker.values().stream()
+                    .filter(peer ->
+                            !peer.host().equals(endpoint.getLocalAddress().host()))
+                    .limit(MAX_TEST_PEER_COUNT)
+                    .toList();
+        }
+        peers.forEach(peer -> sendProbes(peer, TEST_PROBE_COUNT / peers.size()));
+    }
+
+    private void sendProbes(NodeAddress peer, int probeCount) {
+        if (probeCount > 0) {
+            var _ = endpoint.request(peer, new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT)
+                    .thenRun(() -> sendProbes(peer, probeCount - 1));
         }
     }
 

@@ -46,6 +46,6 @@ public sealed interface QueryMessage {
         }
     }
 
-    /** Stops a grant, or prevents its start. */
-    record CancelQuery(long grantIndex, int workerIndex) implements QueryMessage {}
+    /** Stops a grant, or prevents its start. {@code isNodeLoss} tells whether a fault has wasted its work. */
+    record CancelQuery(long grantIndex, int workerIndex, boolean isNodeLoss) implements QueryMessage {}
 }

@@ -30,8 +30,9 @@ public record TaskAssignment(
      * The live replicas of one shard.
      *
      * @param requiredWorkers those without which the write cannot commit, even if all others store it
+     * @param degradedWorkers those for which the write does not wait once the others suffice
      */
-    public record Replicas(int[] workers, int[] requiredWorkers) {}
+    public record Replicas(int[] workers, int[] requiredWorkers, int[] degradedWorkers) {}
 
     /**
      * The task's streams in one exchange.

@@ -1,15 +1,20 @@
 package gangway.simulator.cluster;
 
+import gangway.control.health.PeerEvidence;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.state.ClusterSnapshot;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts a {@link ManagerController}. It restarts from its latest snapshot, or from an empty disk. */
 final class SimulatedManager extends SimulatedNode {
+    private static final Pattern HEARTBEAT_SILENCE = Pattern.compile("no heartbeat for (\\d+) ms");
+
     private ManagerController controller;
     private int appliedCount;
     private @Nullable ClusterSnapshot snapshot;
@@ -21,12 +26,20 @@ final class SimulatedManager extends SimulatedNode {
 
     SimulatedManager(Simulation simulation, String name) {
         super(simulation, name);
-        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning), Runnable::run);
+        controller = new ManagerController(name, this::onWarning, Runnable::run);
+    }
+
+    private void onWarning(String warning) {
+        simulation.traceEvent(name, warning);
+        Matcher silence = HEARTBEAT_SILENCE.matcher(warning);
+        if (silence.find() && Long.parseLong(silence.group(1)) >= PeerEvidence.MAX_TIMEOUT_MILLIS) {
+            simulation.incrementCounter(Counter.DELAYED_DEATH_VERDICTS);
+        }
     }
 
     @Override
     void onStart() {
-        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning), Runnable::run);
+        controller = new ManagerController(name, this::onWarning, Runnable::run);
         appliedCount = 0;
         leaderTerm = 0;
         hasEntryInFlight = false;

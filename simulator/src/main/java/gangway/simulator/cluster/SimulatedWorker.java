@@ -8,12 +8,14 @@ import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.protocol.WorkerSet;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.WorkerGrant;
 import gangway.control.worker.FileStore;
 import gangway.control.worker.StorageReconciler;
 import gangway.control.worker.WorkerController;
 import gangway.control.worker.WorkerEffect;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -138,6 +140,13 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
         long tickCount;
 
         void onTick() {
+            BitSet heardWorkers = new BitSet();
+            for (SimulatedWorker peer : simulation.workers) {
+                if (!peer.equals(SimulatedWorker.this) && canReach(peer) && peer.getBoot().workerIndex >= 0) {
+                    heardWorkers.set(peer.getBoot().workerIndex);
+                }
+            }
+            controller.setHeardWorkers(WorkerSet.copyOf(heardWorkers));
             performEffects(controller.onTick(readClockMillis()));
             if (++tickCount % SimulatedCoordinator.TICKS_PER_ATTEMPT_TICK == 0) {
                 runningGrants
@@ -183,6 +192,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                         simulation.ledgerChecker.onThreadsStarted(SimulatedWorker.this, grant);
                         startTask(grant.grantIndex());
                     }
+                    case WorkerEffect.RunSpeedTest _ -> throw new AssertionError(name + " sent no speed report");
                     case WorkerEffect.StartSplit(long grantIndex) -> startTask(grantIndex);
                     case WorkerEffect.ReportSplit(long grantIndex) -> sendReport(grantIndex, false, null);
                     case WorkerEffect.RejectGrant reject -> {

@@ -1,12 +1,7 @@
 package gangway.worker.exchange;
 
-import com.google.common.base.Splitter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import gangway.worker.health.SegmentCounts;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -23,23 +18,6 @@ final class PacketLossMonitor {
     private static final double TOLERATED_FRACTION = 0.01;
 
     private static final int MAX_EXCESS_COUNT = 20;
-
-    /** The totals of the host. */
-    record SegmentCounts(long sentCount, long retransmittedCount) {
-        static SegmentCounts readFromKernel() {
-            try {
-                List<List<String>> rows = Files.readAllLines(Path.of("/proc/net/snmp")).stream()
-                        .filter(line -> line.startsWith("Tcp:"))
-                        .map(Splitter.on(' ')::splitToList)
-                        .toList();
-                return new SegmentCounts(
-                        Long.parseLong(rows.get(1).get(rows.get(0).indexOf("OutSegs"))),
-                        Long.parseLong(rows.get(1).get(rows.get(0).indexOf("RetransSegs"))));
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-    }
 
     private final Supplier<SegmentCounts> countReader;
     private SegmentCounts counts;

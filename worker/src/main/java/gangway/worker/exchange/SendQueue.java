@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the messages that wait for a {@link SendWindow}. Teams share the bytes by their weights. Within a team the oldest
- * ticket goes first, so that shuffles finish one after another and a fault aborts little work. Some turns go to the query that has
+ * ticket of the highest priority goes first, so that shuffles finish one after another and a fault aborts little work. Some turns go to the query that has
  * sent least, so that none waits for the end of another. Not thread-safe.
  */
 final class SendQueue {
@@ -25,6 +25,9 @@ final class SendQueue {
 
     /** One in this many turns goes to the query that has sent least, even if it is not short. */
     static final int TURNS_PER_ROUND = 8;
+
+    /** Bounds the time for which a refund can delay the other teams. */
+    private static final long MAX_REFUND_BYTES = 8 << 20;
 
     /** {@code send} passes the message to the connection. The pages stay in their stream until then. */
     record Message(NodeAddress peer, long byteCount, Runnable send) {}
@@ -50,7 +53,9 @@ final class SendQueue {
         int turnIndex;
     }
 
-    private static final Comparator<QueryQueue> BY_AGE = Comparator.comparingLong(query -> query.grant.ticketId());
+    private static final Comparator<QueryQueue> BY_AGE = Comparator.<QueryQueue>comparingInt(
+                    query -> query.grant.cpuRank())
+            .thenComparingLong(query -> query.grant.ticketId());
     private static final Comparator<QueryQueue> BY_SENT_BYTES =
             Comparator.<QueryQueue>comparingLong(query -> query.sentBytes).thenComparing(BY_AGE);
 
@@ -59,7 +64,17 @@ final class SendQueue {
     /** The {@code virtualBytes} of the team that sent last. A team that was idle starts here, so it saves up no share. */
     private double virtualBytes;
 
+    /** The bytes that each team may send without a charge. */
+    private final Map<String, Long> refundBytesByTeam = new HashMap<>();
+
+    private long byteCount;
+
+    long getByteCount() {
+        return byteCount;
+    }
+
     void addMessage(QueryQueue query, Message message) {
+        byteCount += message.byteCount();
         if (query.messages.isEmpty()) {
             TeamQueue team = teamsByName.computeIfAbsent(query.grant.team(), _ -> new TeamQueue());
             team.virtualBytes = Math.max(team.virtualBytes, virtualBytes);
@@ -68,7 +83,15 @@ final class SendQueue {
         query.messages.add(message);
     }
 
+    /** A team with many queries has spread its share over them, so it loses more of it in a fault than the other teams. */
+    void refundBytes(QueryQueue query) {
+        String team = query.grant.team();
+        refundBytesByTeam.put(
+                team, Math.min(MAX_REFUND_BYTES, refundBytesByTeam.getOrDefault(team, 0L) + query.sentBytes));
+    }
+
     void removeMessages(QueryQueue query) {
+        query.messages.forEach(message -> byteCount -= message.byteCount());
         query.messages.clear();
         TeamQueue team = teamsByName.get(query.grant.team());
         if (team != null) {
@@ -111,8 +134,14 @@ final class SendQueue {
 
     private void chargeMessage(TeamQueue team, QueryQueue query, Message message) {
         virtualBytes = Math.max(virtualBytes, team.virtualBytes);
-        team.virtualBytes += (double) message.byteCount() / query.grant.teamWeight();
+        if (refundBytesByTeam.computeIfPresent(
+                        query.grant.team(),
+                        (_, bytes) -> bytes < message.byteCount() ? null : bytes - message.byteCount())
+                == null) {
+            team.virtualBytes += (double) message.byteCount() / query.grant.teamWeight();
+        }
         team.turnIndex = (team.turnIndex + 1) % TURNS_PER_ROUND;
+        byteCount -= message.byteCount();
         query.sentBytes += message.byteCount();
         if (query.messages.isEmpty()) {
             team.queries.remove(query);

@@ -9,6 +9,7 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.LinkMonitor.Probe;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.SendQueue.Message;
+import gangway.worker.health.SegmentCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,15 @@ public final class SendWindow {
             });
         }
 
+        /** Lets the team send the query's bytes again without a charge, unless the flow is closed. */
+        public void refundBytes() {
+            synchronized (SendWindow.this) {
+                if (!isClosed) {
+                    queue.refundBytes(messages);
+                }
+            }
+        }
+
         /** Discards the waiting messages and all later ones. It runs no other stream's action. */
         @Override
         public void close() {
@@ -102,14 +112,16 @@ public final class SendWindow {
     private long unsampledBytes;
     private long inFlightBytes;
 
+    /** The moving average at acknowledgements. Divided by their delay, it is the window's rate. */
+    private double meanInFlightBytes = WindowSize.INITIAL_BYTES;
+
     SendWindow(Environment environment, int coreCount) {
         this.environment = environment;
         size = new WindowSize(coreCount);
     }
 
     public static SendWindow create(RpcEndpoint endpoint, NodeTimer timer, int coreCount) {
-        PacketLossMonitor losses =
-                new PacketLossMonitor(PacketLossMonitor.SegmentCounts::readFromKernel, System.nanoTime());
+        PacketLossMonitor losses = new PacketLossMonitor(SegmentCounts::readFromKernel, System.nanoTime());
         return new SendWindow(
                 new Environment() {
                     @Override
@@ -137,6 +149,11 @@ public final class SendWindow {
 
     public Flow openFlow(WorkerGrant grant) {
         return new Flow(grant);
+    }
+
+    /** Returns about how long the waiting messages need to leave. */
+    public synchronized long estimateBacklogNanos() {
+        return (long) (queue.getByteCount() / meanInFlightBytes * size.getMeanDelayNanos());
     }
 
     /** Runs {@code update} under the lock, and then sends the messages that fit, without it. */
@@ -201,6 +218,7 @@ public final class SendWindow {
     private void finishTransmission(Transmission transmission, long delayNanos, boolean hasArrived) {
         transmission.isAcknowledged = true;
         if (hasArrived) {
+            meanInFlightBytes += (Math.max(inFlightBytes, transmission.sampleBytes) - meanInFlightBytes) / 16;
             size.recordDelay(
                     transmission.message.peer(),
                     delayNanos,

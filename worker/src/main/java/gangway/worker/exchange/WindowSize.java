@@ -41,6 +41,10 @@ final class WindowSize {
         return byteCount;
     }
 
+    long getMeanDelayNanos() {
+        return meanDelayNanos;
+    }
+
     /** Returns whether the latest message to {@code host} missed the target delay. */
     boolean isCongested(String host) {
         return congestedHosts.contains(host);

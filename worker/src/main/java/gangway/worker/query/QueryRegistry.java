@@ -22,6 +22,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WorkerStatus;
 import gangway.rpc.stream.StreamMessage;
 import gangway.transport.NodeAddress;
+import gangway.worker.health.SpeedMeter;
 import gangway.worker.replica.DiskStallDetector;
 import gangway.worker.task.TaskServices;
 import java.time.Duration;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ public final class QueryRegistry {
 
     private final RpcEndpoint endpoint;
     private final LinkMonitor links;
+    private final SpeedMeter speedMeter;
     private final WorkerController controller;
     private final TaskServices services;
     private final ThreadAccounting threads;
@@ -76,12 +79,14 @@ public final class QueryRegistry {
     public QueryRegistry(
             RpcEndpoint endpoint,
             LinkMonitor links,
+            SpeedMeter speedMeter,
             WorkerController controller,
             TaskServices services,
             ThreadAccounting threads,
             MembershipListener membershipListener) {
         this.endpoint = endpoint;
         this.links = links;
+        this.speedMeter = speedMeter;
         this.controller = controller;
         this.services = services;
         this.threads = threads;
@@ -115,9 +120,16 @@ public final class QueryRegistry {
         Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
+            Function<NodeAddress, KeepAlive> keepAliveFactory =
+                    _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+            if (query.checkDelay(speedMeter.hasDegradedCpu())) {
+                keepAlives
+                        .computeIfAbsent(query.getCoordinator(), keepAliveFactory)
+                        .delayedGrantIndexes()
+                        .add(grant.grantIndex());
+            }
             for (NodeAddress peer : query.advanceTick(tickCount)) {
-                KeepAlive keepAlive = keepAlives.computeIfAbsent(
-                        peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>()));
+                KeepAlive keepAlive = keepAlives.computeIfAbsent(peer, keepAliveFactory);
                 keepAlive.grantIndexes().add(grant.grantIndex());
                 if (!query.listBrokenPeers().isEmpty()) {
                     keepAlive.brokenPeersByGrant().put(grant.grantIndex(), query.listBrokenPeers());
@@ -126,6 +138,9 @@ public final class QueryRegistry {
         }
         keepAlives.forEach(endpoint::send);
         runStep(this::dropExpiredMessages);
+        if (ownWorkerIndex >= 0) {
+            speedMeter.onTick(ownWorkerIndex, /* isBusy= */ !isIdle(SpeedMeter.IDLE_DELAY));
+        }
         boolean wasDiskStalled = isDiskStalled;
         isDiskStalled = services.transfer().getStallDetector().isStalled();
         if (isDiskStalled && !wasDiskStalled) {
@@ -195,6 +210,10 @@ public final class QueryRegistry {
     }
 
     private void cancelQuery(NodeAddress coordinator, CancelQuery cancel) {
+        WorkerQuery query = queriesByGrantIndex.get(cancel.grantIndex());
+        if (query != null && cancel.isNodeLoss()) {
+            query.refundSentBytes();
+        }
         AtomicBoolean isKnown = new AtomicBoolean();
         runStep(() -> {
             isKnown.set(queriesByGrantIndex.containsKey(cancel.grantIndex()));
@@ -337,6 +356,8 @@ public final class QueryRegistry {
                     deferredActions.add(() -> query.sendReport(/* isConfirmation= */ true));
                 }
             }
+            case WorkerEffect.RunSpeedTest(boolean isDegraded) ->
+                deferredActions.add(() -> speedMeter.startTest(ownWorkerIndex, isDegraded));
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
                 services.maintenance()
                         .startReconciliation(

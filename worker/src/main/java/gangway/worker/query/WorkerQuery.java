@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.query.DelayTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.WorkerGrant;
@@ -48,6 +49,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -83,6 +85,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
     private final SilenceDetector silenceDetector;
+    private final DelayTracker delayTracker;
     private final long startNanos = System.nanoTime();
     private final List<DriverThread> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
@@ -110,6 +113,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
         this.onExited = onExited;
         grant = start.grant();
         silenceDetector = new SilenceDetector(start.workerCount());
+        delayTracker = new DelayTracker(
+                Math.clamp(grant.threadCount(), 1, services.scheduler().getCoreCount()));
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler()
                 .openAccount(grant, start.estimatedCpuNanos(), start.workerCount(), start.sumTaskCpuNanos());
@@ -193,6 +198,20 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 .toList();
     }
 
+    /** Returns whether this worker asks the coordinator for another attempt. See {@link DelayTracker}. */
+    boolean checkDelay(boolean isWorkerDegraded) {
+        return delayTracker.advanceTick(
+                isWorkerDegraded ? services.scheduler().findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty());
+    }
+
+    void refundSentBytes() {
+        flow.refundBytes();
+    }
+
+    NodeAddress getCoordinator() {
+        return coordinator;
+    }
+
     /** The notice follows all other messages of the peer, so a stream that is still open has lost one. */
     void onPeerFinished(int workerIndex, int splitIndex) {
         if (splitIndex >= start.splitIndex() && listDirectPeers().contains(workerIndex)) {
@@ -255,7 +274,9 @@ final class WorkerQuery implements QueryContext, StreamLink {
                     taskReports,
                     resultTail,
                     System.nanoTime() - startNanos,
-                    services.scheduler().estimateBacklogNanos());
+                    Math.max(
+                            services.scheduler().estimateBacklogNanos(),
+                            services.sendWindow().estimateBacklogNanos()));
         }
         endpoint.send(coordinator, report);
     }

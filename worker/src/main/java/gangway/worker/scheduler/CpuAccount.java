@@ -10,6 +10,9 @@ public final class CpuAccount {
     /** Guarded by the scheduler's lock. */
     final QueryDeadline deadline;
 
+    /** The threads that have a core or wait for one. Guarded by the scheduler's lock. */
+    int runnableThreadCount;
+
     private final CpuScheduler scheduler;
     private final long localCpuNanos;
 

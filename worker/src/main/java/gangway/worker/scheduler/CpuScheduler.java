@@ -8,6 +8,7 @@ import gangway.control.ticket.WorkerGrant;
 import gangway.rpc.query.WarmUpScript;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +46,10 @@ public final class CpuScheduler {
     /** The foreground carriers whose slices have stalled. */
     private final Set<Carrier> stalledCarriers = new HashSet<>();
 
+    // The sums over all slices. They are written under the lock.
+    private long sliceNanos;
+    private long sliceCpuNanos;
+
     private CpuScheduler(int coreCount) {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
         this.coreCount = coreCount;
@@ -63,6 +68,28 @@ public final class CpuScheduler {
     /** Returns about how long the queries that wait for a core will still run. */
     public long estimateBacklogNanos() {
         return backlogNanos.get() / coreCount;
+    }
+
+    /** Returns the elapsed time of all slices so far. */
+    public long getSliceNanos() {
+        synchronized (lock) {
+            return sliceNanos;
+        }
+    }
+
+    public long getSliceCpuNanos() {
+        synchronized (lock) {
+            return sliceCpuNanos;
+        }
+    }
+
+    /** Returns the CPU time that the query has used, or nothing unless one of its threads has a core or waits for one. */
+    public OptionalLong findServiceNanosIfRunnable(CpuAccount account) {
+        synchronized (lock) {
+            return account.runnableThreadCount > 0
+                    ? OptionalLong.of(account.deadline.getServiceNanos())
+                    : OptionalLong.empty();
+        }
     }
 
     public int getCoreCount() {
@@ -143,6 +170,9 @@ public final class CpuScheduler {
             runQueue.chargeSlice(thread.account.team, thread.account.deadline, slice);
             (caller.isBackground ? background : foreground).returnCarrier(caller);
             stalledCarriers.remove(caller);
+            sliceNanos += slice.elapsedNanos();
+            sliceCpuNanos += slice.cpuNanos();
+            thread.account.runnableThreadCount--;
             thread.holdsCore = false;
             thread.account.team.runningCount--;
             if (thread.isResubmitted) {
@@ -157,6 +187,7 @@ public final class CpuScheduler {
     }
 
     private void enqueueThread(ScheduledThread thread, long nowNanos) {
+        thread.account.runnableThreadCount++;
         backlogNanos.addAndGet(thread.account.addQueuedThreads(1));
         runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
     }

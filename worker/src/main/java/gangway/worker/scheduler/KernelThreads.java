@@ -10,7 +10,8 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
 
 /** Linux system calls for the calling platform thread, or for the carrier of the calling virtual thread. */
-final class KernelThreads {
+public final class KernelThreads {
+    private static final int CLOCK_PROCESS_CPUTIME_ID = 2;
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
     private static final MethodHandle CLOCK_GETTIME =
             linkFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
@@ -29,9 +30,18 @@ final class KernelThreads {
 
     /** Returns the thread's CPU time. */
     static long readCpuNanos() {
+        return readClockNanos(CLOCK_THREAD_CPUTIME_ID);
+    }
+
+    /** Returns the CPU time of all threads. The JDK's figure has a resolution of only 10 ms. */
+    public static long readProcessCpuNanos() {
+        return readClockNanos(CLOCK_PROCESS_CPUTIME_ID);
+    }
+
+    private static long readClockNanos(int clockId) {
         long[] timespec = new long[2];
         try {
-            CLOCK_GETTIME.invokeExact(CLOCK_THREAD_CPUTIME_ID, MemorySegment.ofArray(timespec));
+            CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call clock_gettime", failure);
         }

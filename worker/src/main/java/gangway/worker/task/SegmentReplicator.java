@@ -8,6 +8,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.rpc.query.TaskAssignment;
@@ -174,7 +175,18 @@ final class SegmentReplicator {
         };
         segmentsByReplica.keySet().forEach(startCopy);
         while (!pendingCopies.isEmpty()) {
-            for (int replica : List.copyOf(pendingCopies.keySet())) {
+            for (int replica :
+                    Ordering.<Boolean>natural().onResultOf(this::isDegraded).sortedCopy(pendingCopies.keySet())) {
+                List<SegmentId> replicaIds =
+                        Lists.transform(requireNonNull(segmentsByReplica.get(replica)), getId::apply);
+                // The copy continues, so the replica soon catches up.
+                if (isDegraded(replica)
+                        && replica != query.getGrant().workerIndex()
+                        && !requireNonNull(pendingCopies.get(replica)).isDone()
+                        && replicaIds.stream().allMatch(id -> isDurableWithout(id, replica))) {
+                    pendingCopies.remove(replica);
+                    continue;
+                }
                 // All pending links are watched at once, so that the workers of a lost host cost one timeout together.
                 BooleanSupplier isLinkBroken = () -> stopwatch.elapsed().compareTo(COPY_POLL_INTERVAL) >= 0
                         && query.findBrokenLinks(
@@ -191,11 +203,7 @@ final class SegmentReplicator {
                 if (ids.isPresent()) {
                     ids.get().forEach(id -> durableWorkers.put(id, replica));
                     pendingCopies.remove(replica);
-                } else if (canOmitReplica(
-                        replica,
-                        Lists.transform(requireNonNull(segmentsByReplica.get(replica)), getId::apply),
-                        Duration.ofNanos(copyNanos.get()),
-                        isLinkBroken)) {
+                } else if (canOmitReplica(replica, replicaIds, Duration.ofNanos(copyNanos.get()), isLinkBroken)) {
                     pendingCopies.remove(replica);
                 } else {
                     driver.sleep(STALL_RETRY_INTERVAL.toNanos());
@@ -208,6 +216,11 @@ final class SegmentReplicator {
                 }
             }
         }
+    }
+
+    /** All shards of a task have the same degraded workers. */
+    private boolean isDegraded(int replica) {
+        return Ints.contains(replicasByShard.values().iterator().next().degradedWorkers(), replica);
     }
 
     private boolean canOmitReplica(

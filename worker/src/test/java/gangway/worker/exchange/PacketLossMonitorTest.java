@@ -2,7 +2,7 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.worker.exchange.PacketLossMonitor.SegmentCounts;
+import gangway.worker.health.SegmentCounts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

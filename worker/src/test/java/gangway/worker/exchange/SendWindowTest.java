@@ -193,6 +193,49 @@ class SendWindowTest implements SendWindow.Environment {
         assertThat(Collections.frequency(sentLabels.subList(0, 6), "short")).isEqualTo(3);
     }
 
+    @Test
+    void prefersLowerRankToOlderTicket() {
+        for (int rank = 4; rank > 0; rank--) {
+            WorkerGrant grant = new WorkerGrant(5 - rank, 5 - rank, 0, "finance", 1, 1, 0, 1, 0, false, 0, 0, rank);
+            scheduleMessages(window.openFlow(grant), PEER, 1000, "rank " + rank);
+        }
+
+        acknowledgeMessages(200);
+
+        assertThat(countLabel("rank 1")).isGreaterThan(sentLabels.size() * 3 / 4);
+    }
+
+    @Test
+    void refundsBytesOfLostAttemptToItsTeam() {
+        SendWindow.Flow lost = openFlow("finance", 1, 1);
+        scheduleMessages(lost, PEER, 40, "lost");
+        acknowledgeMessages(40);
+        lost.refundBytes();
+        lost.close();
+        scheduleMessages(openFlow("audit", 1, 2), PEER, 10_000, "audit");
+        scheduleMessages(openFlow("finance", 1, 1), PEER, 10_000, "finance");
+        sentLabels.clear();
+
+        acknowledgeMessages(200);
+
+        assertThat(countLabel("finance") - countLabel("audit")).isBetween(38, 42);
+    }
+
+    @Test
+    void estimatesBacklogFromRateOfAcknowledgements() {
+        SendWindow.Flow flow = openFlow("finance", 1, 1);
+        scheduleMessages(flow, PEER, 1_400, "page");
+        for (int count = 0; count < 400; count++) {
+            nowNanos += Duration.ofMillis(10).toNanos();
+            acknowledgeMessages(1);
+        }
+
+        Duration expected = Duration.ofNanos(nowNanos / sentLabels.size() * (1_400 - sentLabels.size()));
+        assertThat(Duration.ofNanos(window.estimateBacklogNanos())).isCloseTo(expected, expected.dividedBy(4));
+        flow.close();
+        assertThat(window.estimateBacklogNanos()).isZero();
+    }
+
     /** The link carries one message at a time, and the acknowledgement takes {@code roundTripMillis} more. */
     @ParameterizedTest
     @ValueSource(ints = {0, 80})

@@ -1,0 +1,37 @@
+package gangway.control.query;
+
+import java.util.OptionalLong;
+
+/**
+ * Decides when a degraded worker has delayed a query for so long that another attempt is worth its cost. That is when the query
+ * has needed this worker's CPU for as long as repeating its work would take. A query that mostly waits for the network or for
+ * other workers continues. Not thread-safe.
+ */
+public final class DelayTracker {
+    static final int MIN_TICK_COUNT = 3;
+
+    private final int parallelism;
+    private long tickCount;
+    private long lostNanos;
+
+    /** {@code parallelism} is the number of cores that the query can use on the worker. */
+    public DelayTracker(int parallelism) {
+        this.parallelism = parallelism;
+    }
+
+    /**
+     * Takes one observation in each {@link SilenceDetector#TICK_INTERVAL}, and returns whether the attempt should be repeated.
+     *
+     * @param serviceNanos the query's CPU time so far, if the worker is degraded and the query needs a core
+     */
+    public boolean advanceTick(OptionalLong serviceNanos) {
+        if (serviceNanos.isEmpty()) {
+            tickCount = 0;
+            return false;
+        }
+        if (tickCount++ == 0) {
+            lostNanos = serviceNanos.getAsLong() / parallelism;
+        }
+        return tickCount >= MIN_TICK_COUNT && tickCount * SilenceDetector.TICK_INTERVAL.toNanos() >= lostNanos;
+    }
+}
