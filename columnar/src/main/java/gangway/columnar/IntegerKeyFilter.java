@@ -5,7 +5,7 @@ import com.google.common.math.IntMath;
 /**
  * A superset of some integers: a bitmap, indexed by the distance from the least integer modulo the bitmap's size. It is
  * exact within their range if that fits, and otherwise a Bloom filter whose one hash keeps nearby keys in one cache
- * line.
+ * line. With a shift, it ignores that many low bits of the distance.
  */
 public final class IntegerKeyFilter implements KeyFilter {
     /** With more bits, a filter would cost more in cache misses than it saves in false positives. */
@@ -22,11 +22,13 @@ public final class IntegerKeyFilter implements KeyFilter {
     private static final int MAX_SEARCHED_SPAN = 32 * Batch.MAX_ROW_COUNT;
 
     private final long minimum;
+    private final int shift;
     private final int[] words;
 
     /** Creates an empty filter for a positive {@code keyCount} of keys between two inclusive bounds. */
     public IntegerKeyFilter(long minimum, long maximum, int keyCount) {
         this.minimum = minimum;
+        shift = 0;
         long maxBitCount = Math.min(MAX_BIT_COUNT, (long) MAX_BITS_PER_KEY * keyCount);
         long bitCount = Long.compareUnsigned(maximum - minimum, maxBitCount) < 0
                 ? maximum - minimum + 1
@@ -34,25 +36,37 @@ public final class IntegerKeyFilter implements KeyFilter {
         words = new int[IntMath.ceilingPowerOfTwo((int) Math.ceilDiv(bitCount, Integer.SIZE))];
     }
 
+    /** Creates a filter that owns {@code words}, whose length is a power of two. */
+    public IntegerKeyFilter(long minimum, int shift, int[] words) {
+        this.minimum = minimum;
+        this.shift = shift;
+        this.words = words;
+    }
+
     public void addKeys(long[] keys, int count) {
         for (int index = 0; index < count; index++) {
-            int offset = (int) (keys[index] - minimum);
-            addBits(offset >>> 5, 1 << offset);
+            int offset = (int) ((keys[index] - minimum) >>> shift);
+            words[(offset >>> 5) & (words.length - 1)] |= 1 << offset;
         }
     }
 
-    /** Adds the key {@code minimum + 32 * wordIndex + i} for each bit {@code i} that is set in {@code bits}. */
-    public void addBits(int wordIndex, int bits) {
-        words[wordIndex & (words.length - 1)] |= bits;
+    /** Returns whether the lower 32 bits of a value decide the test, as {@link #testDistances} requires. */
+    public boolean acceptsDistances() {
+        return shift == 0;
     }
 
     /** Returns false only if no key lies between two inclusive bounds, where {@code lower <= upper}. */
     public boolean mayOverlap(long lower, long upper) {
-        if (Long.compareUnsigned(upper - lower, MAX_SEARCHED_SPAN) > 0) {
+        if (upper < minimum) {
+            return false;
+        }
+        long start = Math.max(lower, minimum);
+        long span = (upper - start) >>> shift;
+        if (Long.compareUnsigned(span, MAX_SEARCHED_SPAN) > 0) {
             return true;
         }
-        int firstWord = (int) (lower - minimum) >>> 5;
-        int lastWord = firstWord + (int) (upper - lower) / Integer.SIZE + 1;
+        int firstWord = (int) ((start - minimum) >>> shift) >>> 5;
+        int lastWord = firstWord + (int) span / Integer.SIZE + 1;
         for (int wordIndex = firstWord; wordIndex <= lastWord; wordIndex++) {
             if (words[wordIndex & (words.length - 1)] != 0) {
                 return true;
@@ -69,6 +83,14 @@ public final class IntegerKeyFilter implements KeyFilter {
             distances[index] = firstOffset + offsetStep * distances[index];
         }
         loadBits(words, distances, count);
+    }
+
+    /** Writes 1 to {@code results} for each of {@code values} that may be a key, otherwise 0. */
+    public void testValues(long[] values, int count, int[] results) {
+        for (int index = 0; index < count; index++) {
+            results[index] = (int) ((values[index] - minimum) >>> shift);
+        }
+        loadBits(words, results, count);
     }
 
     private static void loadBits(int[] words, int[] offsets, int count) {

@@ -264,7 +264,11 @@ class TestHost implements TaskContext {
         }
         IntegerKeyFilter keys = (IntegerKeyFilter) filter;
         long key = ((LongVector) column).values()[0];
-        keys.testDistances(results, 1, key, 1);
+        if (keys.acceptsDistances()) {
+            keys.testDistances(results, 1, key, 1);
+        } else {
+            keys.testValues(new long[] {key}, 1, results);
+        }
         return results[0] == 1 && keys.mayOverlap(key, key);
     }
 }

@@ -6,6 +6,7 @@ import gangway.columnar.DictionaryVector;
 import gangway.columnar.Gatherer;
 import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextHasher;
 import gangway.columnar.TextKeyFilter;
@@ -81,6 +82,13 @@ final class KeyFilterEvaluator {
         }
         int testedCount = selection.getCount();
         switch (keys) {
+            case IntegerKeyFilter integers
+            when !integers.acceptsDistances() -> {
+                results = Buffers.ensureCapacity(results, testedCount);
+                long[] values = ((LongVector) reader.readVector(range, selection)).values();
+                integers.testValues(values, testedCount, results);
+                selection.retainAccepted(results);
+            }
             case IntegerKeyFilter integers -> {
                 IntegerBlock block = reader.getBlock(range.blockIndex());
                 int[] distances = reader.getIntegerReader().readDistances(range, block, selection);

@@ -71,18 +71,28 @@ public record BuildKeySummary(
             return null;
         }
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
-        IntegerKeyFilter keyFilter = new IntegerKeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
+        IntegerKeyFilter keyFilter;
         if (bitmap != null) {
-            bitmap.addKeysTo(keyFilter);
+            keyFilter = bitmap.createFilter();
         } else {
+            keyFilter = new IntegerKeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
             for (Batch batch : rows.selectColumns(keyColumn)) {
                 keyFilter.addKeys(((LongVector) batch.getColumn(0)).values(), batch.rowCount());
             }
         }
-        return new BuildKeySummary(
-                new ValueDomain.Range(
-                        Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
-                keyFilter);
+        return new BuildKeySummary(toDomain(type, range), keyFilter);
+    }
+
+    /** Returns the range of an integer column, which costs no pass over the rows, or null for another type. */
+    static @Nullable BuildKeySummary summarizeRange(DataType type, BuildRows rows, int keyColumn) {
+        return type.getRepresentation() == TypeKind.Representation.LONG
+                ? new BuildKeySummary(toDomain(type, requireNonNull(rows.getRange(keyColumn))), null)
+                : null;
+    }
+
+    private static ValueDomain toDomain(DataType type, CodeRange range) {
+        return new ValueDomain.Range(
+                Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true);
     }
 
     /** Returns the probe values that can satisfy {@code inequality} with a value of {@code buildColumn}, or null if unknown. */

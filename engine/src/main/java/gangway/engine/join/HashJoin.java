@@ -132,7 +132,7 @@ public final class HashJoin {
         KeyIndex index = KeyIndex.indexKeys(layout.table, layout.keys, rows, driver::checkpoint);
         JoinTable newTable = new JoinTable(layout.table, layout.keys, rows, index, driver::checkpoint);
         adoptTable(newTable);
-        summarizeKeys(rows, index.bitmap(), driver);
+        summarizeKeys(rows, index, driver);
         return participant -> newTable.storeRows(participant::checkpoint);
     }
 
@@ -253,17 +253,24 @@ public final class HashJoin {
         emitsPositions = newTable.keyOffsets == null && acceptsPositions.test(newTable.rowCount);
     }
 
-    private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap, Driver driver) {
+    private void summarizeKeys(BuildRows rows, KeyIndex index, Driver driver) {
         if (requestedSummaries.isEmpty()) {
             return;
         }
-        for (JoinKey key : layout.keys) {
+        // A column that determines the others makes their filters redundant.
+        boolean filtersByBitmap = index.bitmap() != null && requestedSummaries.get(index.bitmapKey());
+        for (int keyIndex = 0; keyIndex < layout.keys.size(); keyIndex++) {
+            JoinKey key = layout.keys.get(keyIndex);
             DataType type = layout.buildTypes.get(key.buildColumn());
-            summaries.add(
-                    key.nullsEqual() || !requestedSummaries.get(summaries.size())
-                            ? null
-                            : BuildKeySummary.summarizeColumn(
-                                    type, rows, key.buildColumn(), bitmap, buildsWholeTable, driver::checkpoint));
+            BitmapKeyIndex bitmap = keyIndex == index.bitmapKey() ? index.bitmap() : null;
+            if (key.nullsEqual() || !requestedSummaries.get(keyIndex)) {
+                summaries.add(null);
+            } else if (filtersByBitmap && bitmap == null) {
+                summaries.add(BuildKeySummary.summarizeRange(type, rows, key.buildColumn()));
+            } else {
+                summaries.add(BuildKeySummary.summarizeColumn(
+                        type, rows, key.buildColumn(), bitmap, buildsWholeTable, driver::checkpoint));
+            }
         }
         for (JoinInequality inequality : layout.table.inequalities()) {
             summaries.add(BuildKeySummary.summarizeBound(inequality, rows, layout.table.getBuildColumn(inequality)));

@@ -23,7 +23,7 @@ final class HashedKeyIndex {
     private static final int ENTRY_MASK = Integer.MAX_VALUE;
 
     /** Up to this many buckets stay in the L2 cache, so a small table takes four for each key. */
-    private static final int MAX_SPARSE_BUCKET_COUNT = 1 << 15;
+    static final int MAX_SPARSE_BUCKET_COUNT = 1 << 15;
 
     private final KeyWords keyWords;
     private final int wordCount;
@@ -54,12 +54,12 @@ final class HashedKeyIndex {
         }
         long retainedBytes =
                 Long.BYTES * ((long) index.buckets.length + index.storedWords.length) + keyWords.getRetainedBytes();
-        return new KeyIndex(
-                () -> index.new Finder(KeyTable::createFinder), index.keyCount, retainedBytes, idByRow, null);
+        return new KeyIndex(() -> index.new Finder(KeyTable::createFinder), index.keyCount, retainedBytes, idByRow);
     }
 
     private final class Finder implements KeyFinder {
         private final KeyWords.Encoder encoder;
+        private final StoredWords comparator = new StoredWords();
         private long[][] words = {};
         private long[] scratch = {};
         private int[] bucketIndexes = {};
@@ -88,15 +88,7 @@ final class HashedKeyIndex {
             int firstId = keyCount;
             int newKeyCount = insertTags(buckets, idMask, bucketIndexes, tags, rowCount, firstId, ids, selection);
             keyCount += newKeyCount;
-            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                storeWords(
-                        words[wordIndex],
-                        selection,
-                        newKeyCount,
-                        storedWords,
-                        firstId * wordCount + wordIndex,
-                        wordCount);
-            }
+            StoredWords.appendKeys(words, selection, newKeyCount, storedWords, firstId);
             if (newKeyCount < rowCount) {
                 Arrays.fill(flags, 0, rowCount, 0);
                 resolveRows(rowCount, ids, /* insertsAbsent= */ true);
@@ -105,11 +97,7 @@ final class HashedKeyIndex {
 
         /** Compares the keys of the rows that have an id, and searches again for those that differ or have a flag. */
         private void resolveRows(int rowCount, int[] ids, boolean insertsAbsent) {
-            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                locateWords(ids, rowCount, wordCount, wordIndex, selection);
-                Gatherer.gatherLongs(storedWords, selection, 0, rowCount, scratch, 0);
-                flagMismatches(scratch, words[wordIndex], ids, rowCount, flags);
-            }
+            comparator.flagMismatches(storedWords, words, ids, rowCount, flags);
             int count = Selections.selectNegative(flags, rowCount, selection);
             for (int index = 0; index < count; index++) {
                 ids[selection[index]] = searchBuckets(selection[index], insertsAbsent);
@@ -238,12 +226,6 @@ final class HashedKeyIndex {
         }
     }
 
-    private static void storeWords(long[] words, int[] rows, int count, long[] storedWords, int offset, int stride) {
-        for (int index = 0; index < count; index++) {
-            storedWords[offset + index * stride] = words[rows[index]];
-        }
-    }
-
     private static void splitBuckets(
             long[] loaded, int rowCount, int[] lowerEntries, int[] upperEntries, int[] overflowFlags) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -251,21 +233,6 @@ final class HashedKeyIndex {
             lowerEntries[rowIndex] = (int) bucket & ENTRY_MASK;
             upperEntries[rowIndex] = (int) (bucket >>> ENTRY_BITS) & ENTRY_MASK;
             overflowFlags[rowIndex] = (int) (bucket >>> 32);
-        }
-    }
-
-    /** Writes the index of a stored word of each id to {@code offsets}. A row without an id gets that of the first key. */
-    private static void locateWords(int[] ids, int rowCount, int stride, int wordIndex, int[] offsets) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            offsets[rowIndex] = Math.max(ids[rowIndex], 0) * stride + wordIndex;
-        }
-    }
-
-    /** Sets the sign bit of the flag of each row that has an id and a word other than the stored one. */
-    private static void flagMismatches(long[] storedWords, long[] words, int[] ids, int rowCount, int[] flags) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long difference = storedWords[rowIndex] ^ words[rowIndex];
-            flags[rowIndex] |= (int) ((difference | -difference) >> 63) & ~ids[rowIndex];
         }
     }
 }

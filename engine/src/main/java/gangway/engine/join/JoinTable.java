@@ -27,6 +27,9 @@ final class JoinTable {
     /** Covers the sparsest index of a {@link KeyTable}, which also holds a copy of each key, and its growth. */
     private static final int HASH_BYTES_PER_ROW = 52;
 
+    /** Covers a large {@link HashedKeyIndex} or an {@link OrderedKeyIndex} of one integer, with its key filter. */
+    private static final int INTEGER_INDEX_BYTES_PER_ROW = 32;
+
     /** Covers the row ids, key offsets and match flags. */
     private static final int POSITION_BYTES_PER_ROW = 2 * Integer.BYTES + 1;
 
@@ -119,6 +122,11 @@ final class JoinTable {
                     + requireNonNull(rows.getRange(layout.keys().getFirst().buildColumn()))
                                     .getSpan()
                             / 2;
+        }
+        if (rows.getRowCount() > HashedKeyIndex.MAX_SPARSE_BUCKET_COUNT
+                && layout.keys().size() == 1
+                && KeyIndex.isPlainInteger(layout, layout.keys().getFirst(), rows)) {
+            return byteCount + (long) INTEGER_INDEX_BYTES_PER_ROW * rows.getRowCount();
         }
         for (JoinKey key : layout.keys()) {
             byteCount += rows.estimatePayloadBytes(key.buildColumn());

@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The distinct keys of some build rows, numbered from 0.
  *
  * @param idByRow the id of each row's key, or null if indexing did not compute them
- * @param bitmap null unless the key is one dense integer
+ * @param bitmap null, or the index of the key column at {@code bitmapKey}, which determines the other columns of nearly all keys
  */
 record KeyIndex(
         Supplier<KeyFinder> finders,
         int keyCount,
         long retainedBytes,
         int @Nullable [] idByRow,
-        @Nullable BitmapKeyIndex bitmap) {
+        @Nullable BitmapKeyIndex bitmap,
+        int bitmapKey) {
     /** A hash table is sized for unique keys, but only so far that duplicates waste little. */
     private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
 
@@ -35,6 +36,10 @@ record KeyIndex(
     private static final int MIN_HASHED_ROW_COUNT = 64;
 
     private static final int MAX_COMBINATIONS_PER_ROW = 16;
+
+    KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, int[] idByRow) {
+        this(finders, keyCount, retainedBytes, idByRow, null, 0);
+    }
 
     /** Returns whether the columns of a composite key have so few values that a {@link KeyTable} will index an array. */
     private static boolean haveFewCombinations(TableLayout layout, List<JoinKey> keys, BuildRows rows) {
@@ -60,6 +65,11 @@ record KeyIndex(
         }
         if (!keys.isEmpty() && rows.getRowCount() >= MIN_HASHED_ROW_COUNT && !haveFewCombinations(layout, keys, rows)) {
             KeyWords words = new KeyWords(layout, keys, rows);
+            KeyIndex ordered =
+                    words.needsTables() ? null : OrderedKeyIndex.tryIndexKeys(layout, keys, words, rows, checkpoint);
+            if (ordered != null) {
+                return ordered;
+            }
             if (keys.size() > 1 || !words.needsTables()) {
                 return HashedKeyIndex.indexKeys(words, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
             }
@@ -68,14 +78,18 @@ record KeyIndex(
     }
 
     private static KeyIndex indexByBitmap(int keyColumn, BuildRows rows, Runnable checkpoint) {
+        BitmapKeyIndex bitmap = createBitmap(keyColumn, 0, rows, checkpoint);
+        return new KeyIndex(bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, bitmap, 0);
+    }
+
+    static BitmapKeyIndex createBitmap(int keyColumn, int shift, BuildRows rows, Runnable checkpoint) {
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
         Iterator<Batch> batches = rows.selectColumns(keyColumn).iterator();
         BatchReader reader = () -> {
             checkpoint.run();
             return batches.hasNext() ? batches.next() : null;
         };
-        BitmapKeyIndex bitmap = new BitmapKeyIndex(reader, 0, range.getMinimum(), range.getMaximum());
-        return new KeyIndex(bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, bitmap);
+        return new BitmapKeyIndex(reader, 0, range.getMinimum(), range.getMaximum(), shift);
     }
 
     private static KeyIndex indexByKeyTable(
@@ -84,7 +98,7 @@ record KeyIndex(
                 Columns.selectTypes(layout.buildTypes(), JoinLayout.getColumns(keys, JoinKey::buildColumn)));
         table.expectKeys(Math.min(rows.getRowCount(), MAX_EXPECTED_KEY_COUNT));
         int[] idByRow = computeIds(table::insertKeys, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
-        return new KeyIndex(table::createFinder, table.getKeyCount(), table.getRetainedBytes(), idByRow, null);
+        return new KeyIndex(table::createFinder, table.getKeyCount(), table.getRetainedBytes(), idByRow);
     }
 
     /** Returns whether the index of {@code rows} would be a bitmap. */

@@ -1,7 +1,9 @@
 package gangway.engine.key;
 
+import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -13,7 +15,8 @@ import gangway.engine.vector.Prefetcher;
  * Numbers integer keys by their rank in a bitmap of their range. A lookup is one load and a population count, with no
  * collision and no branch, and keys that are close in value are close in memory. Immutable.
  *
- * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words.
+ * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words. With a
+ * shift, the keys whose distances from the minimum differ only in that many low bits share a bit and an id.
  */
 public final class BitmapKeyIndex {
     /** At this density the bitmap takes 64 bytes per key, about twice as much as a hash table. */
@@ -22,6 +25,7 @@ public final class BitmapKeyIndex {
     private static final long MIN_MAX_SPAN = 1 << 12;
 
     private final long minimum;
+    private final int shift;
     /** An offset above that of every key, to which values outside the range are clamped. */
     private final long absentOffset;
 
@@ -30,11 +34,16 @@ public final class BitmapKeyIndex {
 
     /** Indexes a column of {@code rows}, which has no NULL and lies between two inclusive bounds. */
     public BitmapKeyIndex(BatchReader rows, int keyColumn, long minimum, long maximum) {
+        this(rows, keyColumn, minimum, maximum, 0);
+    }
+
+    public BitmapKeyIndex(BatchReader rows, int keyColumn, long minimum, long maximum, int shift) {
         this.minimum = minimum;
-        absentOffset = maximum - minimum + 1;
+        this.shift = shift;
+        absentOffset = ((maximum - minimum) >>> shift) + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
         for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-            setBits(words, minimum, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
+            setBits(words, minimum, shift, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
         }
         keyCount = storeRanks(words);
     }
@@ -52,14 +61,13 @@ public final class BitmapKeyIndex {
         return (long) Long.BYTES * words.length;
     }
 
-    /** Requires a filter with the same minimum. */
-    public void addKeysTo(IntegerKeyFilter filter) {
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            filter.addBits(wordIndex, (int) words[wordIndex]);
-        }
+    public IntegerKeyFilter createFilter() {
+        int[] bitmap = new int[IntMath.ceilingPowerOfTwo(words.length)];
+        Codes.narrowCodes(words, words.length, bitmap);
+        return new IntegerKeyFilter(minimum, shift, bitmap);
     }
 
-    /** Writes the {@code count} keys from {@code startId} to {@code keys}. */
+    /** Writes the {@code count} keys from {@code startId} to {@code keys}. Requires a shift of 0. */
     public void listKeys(int startId, int count, long[] keys) {
         int wordIndex = 0;
         for (int step = Integer.highestOneBit(words.length); step > 0; step >>>= 1) {
@@ -90,7 +98,7 @@ public final class BitmapKeyIndex {
         @Override
         public void findKeys(Vector[] keys, int rowCount, int[] ids) {
             bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
-            computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
+            computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, shift, absentOffset, ids);
             if (rowCount > 0 && Prefetcher.exceedsCache(getRetainedBytes())) {
                 ReductionLoops.Bounds offsets = prefetcher.estimateBounds(ids, rowCount, (int) absentOffset);
                 prefetcher.prefetchRange(words, offsets.minimum() >>> 5, offsets.maximum() >>> 5, rowCount);
@@ -100,9 +108,10 @@ public final class BitmapKeyIndex {
         }
     }
 
-    private static void computeOffsets(long[] keys, int rowCount, long minimum, long absentOffset, int[] offsets) {
+    private static void computeOffsets(
+            long[] keys, int rowCount, long minimum, int shift, long absentOffset, int[] offsets) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long offset = keys[rowIndex] - minimum;
+            long offset = (keys[rowIndex] - minimum) >>> shift;
             long outsideMask = (offset | (absentOffset - offset)) >> 63;
             offsets[rowIndex] = (int) (offset ^ ((offset ^ absentOffset) & outsideMask));
         }
@@ -125,9 +134,9 @@ public final class BitmapKeyIndex {
         }
     }
 
-    private static void setBits(long[] words, long minimum, long[] keys, int rowCount) {
+    private static void setBits(long[] words, long minimum, int shift, long[] keys, int rowCount) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int offset = (int) (keys[rowIndex] - minimum);
+            int offset = (int) ((keys[rowIndex] - minimum) >>> shift);
             words[offset >>> 5] |= 1L << (offset & 31);
         }
     }
