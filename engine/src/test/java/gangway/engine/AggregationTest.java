@@ -369,8 +369,7 @@ class AggregationTest {
                 calls);
     }
 
-    private static List<List<Object>> computeExpected(
-            List<List<Object>> rows, List<Integer> keys, List<AggregateCall> calls) {
+    static List<List<Object>> computeExpected(List<List<Object>> rows, List<Integer> keys, List<AggregateCall> calls) {
         Map<List<Object>, List<List<Object>>> groups =
                 keys.isEmpty() ? Map.of(List.of(), rows) : TestRows.groupRows(rows, keys);
         return groups.entrySet().stream()

@@ -94,6 +94,11 @@ public final class AggregationLayout {
                                         && call.filterColumn() == AggregateCall.NO_FILTER));
     }
 
+    /** Returns whether a state row whose key no other has gives the results of its group by itself. */
+    boolean canConvertStates() {
+        return isMergeable && !isDisjoint && partial.valueSets().isEmpty() && !keyTypes.isEmpty();
+    }
+
     /** Returns whether the memory of a table follows from its group count. */
     boolean hasFixedSizeStates() {
         return isMergeable && partial.valueSets().isEmpty() && Columns.haveFixedSize(stateRowTypes);

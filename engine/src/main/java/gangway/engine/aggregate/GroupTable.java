@@ -106,6 +106,15 @@ final class GroupTable {
         return rowCount;
     }
 
+    /** Estimates the work of {@link #absorbGroups} for this table, in state rows. */
+    long estimateMergeRowCount() {
+        long rowCount = getGroupCount();
+        for (CollectedValues values : valueSets) {
+            rowCount += values.estimateMergeRowCount();
+        }
+        return rowCount;
+    }
+
     void expectGroups(int groupCount) {
         keys.expectKeys(groupCount);
     }
@@ -141,10 +150,7 @@ final class GroupTable {
     void addStateRows(Batch batch) {
         assignGroups(batch, layout.stateKeyColumns);
         for (CallState state : states) {
-            Vector[] columns = Columns.selectColumns(batch, state.stateColumns);
-            if (columns.length > 1 || !ConstantVectors.isConstantNull(columns[0])) {
-                ((MergeableAccumulator) state.accumulator).addStates(groups, columns, batch.rowCount());
-            }
+            addStates(state, groups, batch);
         }
         if (layout.partial.tagColumn() == PartialLayout.NO_TAG) {
             collectValues(batch, true);
@@ -181,6 +187,20 @@ final class GroupTable {
             }
         }
         return rows;
+    }
+
+    /** Returns the results of state rows whose keys are unique. Requires a table without groups, and a layout without value sets. */
+    Batch convertToResults(Batch stateRows) {
+        int rowCount = stateRows.rowCount();
+        Vector[] columns = Arrays.copyOf(stateRows.columns(), layout.keyTypes.size() + states.length);
+        for (int index = 0; index < states.length; index++) {
+            CallState state = states[index];
+            state.accumulator.clear();
+            state.accumulator.growGroups(rowCount);
+            addStates(state, Selections.getIdentity(), stateRows);
+            columns[layout.keyTypes.size() + index] = state.accumulator.getResults(0, rowCount);
+        }
+        return new Batch(rowCount, columns);
     }
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
@@ -289,6 +309,13 @@ final class GroupTable {
             }
         }
         Arrays.asList(valueSets).forEach(CollectedValues::clear);
+    }
+
+    private static void addStates(CallState state, int[] groups, Batch stateRows) {
+        Vector[] columns = Columns.selectColumns(stateRows, state.stateColumns);
+        if (columns.length > 1 || !ConstantVectors.isConstantNull(columns[0])) {
+            ((MergeableAccumulator) state.accumulator).addStates(groups, columns, stateRows.rowCount());
+        }
     }
 
     private void collectValues(Batch batch, boolean hasEntries) {

@@ -69,7 +69,10 @@ abstract class LocalAggregation implements Operator {
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal()
                 && (isRarelyRevisited || groupCount > MAX_UNPARTITIONED_GROUP_COUNT)
-                && isPartitioningCheaper(table, batch.rowCount());
+                && (isPartitioningCheaper(table, batch.rowCount())
+                        || (isRarelyRevisited
+                                && layout.canConvertStates()
+                                && tableRowCount - groupCount < tableRowCount / 8));
         boolean hasMemory = table.tryReserveMemory();
         if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && (isMergeExpected() || layout.hasStateInput))) {
             isBypassed = layout.canConvertRows(isMergeLocal())

@@ -1,13 +1,16 @@
 package gangway.engine.aggregate;
 
+import gangway.columnar.Batch;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
+import gangway.engine.partition.UniqueRowFinder;
 import gangway.engine.pipeline.BlockingOperation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
+import gangway.engine.pipeline.StreamingOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each driver groups its own rows. One driver merges small tables. Large or spilled tables are divided by key into
  * partitions of state rows, which the drivers merge in parallel. If a call has no mergeable state, the input rows
  * themselves are partitioned. A {@link ClusteredInput} needs neither, and is aggregated slice by slice.
+ * Neither do the state rows that a {@link UniqueRowFinder} proves to be whole groups.
  */
 public final class SharedAggregation {
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 15;
@@ -35,6 +39,7 @@ public final class SharedAggregation {
     private final AtomicInteger collectorCount = new AtomicInteger();
     private final Queue<GroupTable> finishedTables = new ConcurrentLinkedQueue<>();
     private volatile @Nullable PartitionedRows partitions;
+    private volatile @Nullable UniqueRowFinder uniqueRows;
 
     private SharedAggregation(AggregationLayout layout, TaskResources resources) {
         this.layout = layout;
@@ -50,6 +55,7 @@ public final class SharedAggregation {
                 aggregation::createCollector,
                 List.of(
                         _ -> aggregation.finishInput(),
+                        driver -> aggregation.startUniqueOutput(consumer, driver),
                         driver -> aggregation.startOutput(consumer, driver),
                         Step.createSerial(_ -> aggregation.clusteredInput.release())));
     }
@@ -71,8 +77,31 @@ public final class SharedAggregation {
         };
     }
 
-    /** Starts the {@link Step} that pushes the results to {@code consumer}, after that of {@link #finishInput}. */
+    /** Starts the {@link Step} that pushes the results of unique keys to {@code consumer}, after that of {@link #finishInput}. */
+    private Step.@Nullable SharedWork startUniqueOutput(OperatorFactory consumer, Driver driver) {
+        UniqueRowFinder finder = uniqueRows;
+        if (finder == null) {
+            return null;
+        }
+        moveFinishedTables(this::createStateWriter, driver);
+        return finder.startOutput(
+                participant -> new StreamingOperator(consumer.createOperator(participant)) {
+                    private final GroupTable converter = new GroupTable(layout, participant);
+
+                    @Override
+                    public void processBatch(Batch stateRows) {
+                        downstream.processBatch(converter.convertToResults(stateRows));
+                    }
+                },
+                _ -> getPartitions().createWriter(),
+                driver);
+    }
+
+    /** Starts the {@link Step} that pushes the other results to {@code consumer}, after that of {@link #startUniqueOutput}. */
     private Step.@Nullable SharedWork startOutput(OperatorFactory consumer, Driver driver) {
+        if (uniqueRows != null) {
+            uniqueRows.release();
+        }
         if (!slices.isEmpty()) {
             return participant -> {
                 Pipeline output = new Pipeline(consumer, participant);
@@ -87,17 +116,35 @@ public final class SharedAggregation {
             return null;
         }
         PartitionedRows rows = getPartitions();
-        Pipeline writer = new Pipeline(_ -> rows.createWriter(), driver);
-        while (!finishedTables.isEmpty()) {
-            finishedTables.remove().moveGroups(driver, writer::processBatch);
-        }
-        writer.finish();
+        moveFinishedTables(_ -> rows.createWriter(), driver);
         rows.finishWriting();
         return participant -> {
             Pipeline output = new Pipeline(consumer, participant);
             new PartitionAggregator(layout, layout.isMergeable, participant).aggregatePartitions(rows, output);
             output.finish();
         };
+    }
+
+    private void moveFinishedTables(OperatorFactory consumer, Driver driver) {
+        Pipeline writer = new Pipeline(consumer, driver);
+        while (!finishedTables.isEmpty()) {
+            finishedTables.remove().moveGroups(driver, writer::processBatch);
+        }
+        writer.finish();
+    }
+
+    private Operator createStateWriter(Driver driver) {
+        PartitionedRows rows = getPartitions();
+        return layout.canConvertStates()
+                ? getUniqueRows().createWriter(_ -> rows.createWriter(), driver)
+                : rows.createWriter();
+    }
+
+    private synchronized UniqueRowFinder getUniqueRows() {
+        if (uniqueRows == null) {
+            uniqueRows = new UniqueRowFinder(layout.stateRowTypes, layout.stateKeyColumns, resources);
+        }
+        return uniqueRows;
     }
 
     private Operator createHashCollector(Driver driver) {
@@ -132,7 +179,7 @@ public final class SharedAggregation {
 
     private final class Collector extends LocalAggregation {
         Collector(Driver driver) {
-            super(layout, driver, _ -> getPartitions().createWriter());
+            super(layout, driver, SharedAggregation.this::createStateWriter);
         }
 
         @Override
@@ -153,7 +200,7 @@ public final class SharedAggregation {
                         || (isMergeExpected()
                                 && layout.getPartitionColumns().length > 0
                                 && (groups.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT
-                                        || groups.getStateRowCount() * collectorCount.get()
+                                        || groups.estimateMergeRowCount() * collectorCount.get()
                                                 > MAX_SERIAL_MERGE_ROW_COUNT))) {
                     groups.moveGroups(driver, stateConsumer::processBatch);
                 } else {

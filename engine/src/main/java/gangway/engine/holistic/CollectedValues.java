@@ -36,6 +36,9 @@ public final class CollectedValues {
     /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
     private static final long MAX_CACHED_BYTES = 1 << 20;
 
+    /** Logs are merged without copying, but one driver then removes all of their duplicates. */
+    private static final int LOGGED_ENTRIES_PER_MERGED_ROW = 4;
+
     /** The result or state columns of one call. Groups must be requested once, in order. */
     @FunctionalInterface
     public interface CallOutput {
@@ -121,6 +124,13 @@ public final class CollectedValues {
 
     public long getEntryCount() {
         return values.getEntryCount() + skippedEntries.getRowCount();
+    }
+
+    /** Estimates the work of {@link #absorbEntries} for this set, in entries that are added one by one. */
+    public long estimateMergeRowCount() {
+        return values instanceof DistinctValues distinct && distinct.hasLogs()
+                ? getEntryCount() / LOGGED_ENTRIES_PER_MERGED_ROW
+                : getEntryCount();
     }
 
     public long getRetainedBytes() {

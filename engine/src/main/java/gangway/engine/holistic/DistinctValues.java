@@ -32,6 +32,9 @@ final class DistinctValues implements GroupedValues {
         if (!(entries instanceof ValueBitmap)) {
             entries.addValues(groups, columns, rowCount);
         }
+        if (entries instanceof UniqueTexts texts && !texts.areMostUnique()) {
+            moveEntries(new PartitionedTexts());
+        }
     }
 
     /** Stops looking up each value at once if that misses the cache. The entry count is then only an upper bound. */
@@ -43,14 +46,22 @@ final class DistinctValues implements GroupedValues {
                 && entries.getEntryCount() < (long) MAX_LOGGED_ENTRIES_PER_TEXT * valueCount
                 && types.size() == 1
                 && types.getFirst().getRepresentation() == TypeKind.Representation.TEXT) {
-            moveEntries(new PartitionedTexts());
+            moveEntries(willGrowLarge ? new UniqueTexts() : new PartitionedTexts());
         }
+    }
+
+    /** Returns whether {@link #absorbLogs} can take over the entries. */
+    boolean hasLogs() {
+        return entries instanceof PartitionedTexts || entries instanceof UniqueTexts;
     }
 
     /** Takes over those entries of {@code other} that need no copying. {@code groupMap} translates their groups. */
     void absorbLogs(DistinctValues other, int[] groupMap) {
         if (entries instanceof PartitionedTexts texts && other.entries instanceof PartitionedTexts otherTexts) {
             texts.absorbLogs(otherTexts, groupMap);
+            other.entries = new ValueBitmap(types);
+        } else if (entries instanceof UniqueTexts texts && other.entries instanceof UniqueTexts otherTexts) {
+            texts.absorbChunks(otherTexts, groupMap);
             other.entries = new ValueBitmap(types);
         }
     }

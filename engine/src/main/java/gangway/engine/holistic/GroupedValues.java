@@ -4,7 +4,7 @@ import gangway.engine.accumulator.GroupedRowConsumer;
 
 /** The distinct values of each group. A value has one or more columns. Not thread-safe. */
 sealed interface GroupedValues extends GroupedRowConsumer
-        permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, CountedValues {
+        permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, UniqueTexts, CountedValues {
     /** Returns the number of values in a table that each row must look up. */
     default int getNumberedValueCount() {
         return 0;
@@ -12,7 +12,8 @@ sealed interface GroupedValues extends GroupedRowConsumer
     /** Returns the number of distinct pairs of a group and a value. It is exact only for counted values. */
     long getEntryCount();
 
-    /** Passes each entry to {@code consumer}, in batches. Unless {@code needsValues}, their columns are unspecified. */
+    /** Passes each entry to {@code consumer}, in batches. Unless {@code needsValues}, their columns are unspecified. The
+     * set must not be used again. */
     void readEntries(boolean needsValues, GroupedRowConsumer consumer);
 
     /** Like {@link #readEntries}, for a consumer that needs the values and accepts duplicates. */

@@ -54,7 +54,7 @@ final class PartitionedTexts implements GroupedValues {
     private final PartitionedCodes longTexts = new PartitionedCodes(List.of(DataType.TEXT));
 
     private final TextHasher hasher = new TextHasher();
-    private int[] hashes = {};
+    private int[] hashBuffer = {};
     private int[] textOffsets = {};
 
     /** The log that is being read, and the offset of the string of each of its records that is not a known duplicate. */
@@ -73,13 +73,18 @@ final class PartitionedTexts implements GroupedValues {
     public void addValues(int[] groups, Vector[] columns, int rowCount) {
         TextVector text = TextVectors.getEntries(columns[0]);
         int[] rows = TextVectors.getEntryIndexes(columns[0]);
-        hashes = Buffers.ensureCapacity(hashes, rowCount);
+        hashBuffer = Buffers.ensureCapacity(hashBuffer, rowCount);
+        TextVectors.hashRows(hasher, text, rows, rowCount, hashBuffer);
+        addHashedRows(groups, text, rows, hashBuffer, rowCount);
+    }
+
+    /** Adds the first {@code rowCount} {@code rows} of {@code text}, and overwrites their {@code hashes}. */
+    void addHashedRows(int[] groups, TextVector text, int[] rows, int[] hashes, int rowCount) {
         textOffsets = Buffers.ensureCapacity(textOffsets, rowCount);
-        TextVectors.hashRows(hasher, text, rows, rowCount, hashes);
         for (int start = 0; start < rowCount; ) {
-            int end = allocateRecords(text.offsets(), rows, start, rowCount);
+            int end = allocateRecords(text.offsets(), rows, hashes, start, rowCount);
             CopyLoops.scatterRows(text.bytes(), text.offsets(), rows, start, end, staging, textOffsets);
-            writeHeaders(groups, start, end);
+            writeHeaders(groups, hashes, start, end);
             recordCount += end - start;
             start = end;
             if (end < rowCount && text.getLength(rows[end]) > MAX_LENGTH) {
@@ -157,7 +162,7 @@ final class PartitionedTexts implements GroupedValues {
      * Gives the rows from {@code start} their {@link #textOffsets}, and replaces each hash by the lower half of the header.
      * Returns the first row that does not fit, or {@code end}.
      */
-    private int allocateRecords(int[] offsets, int[] rows, int start, int end) {
+    private int allocateRecords(int[] offsets, int[] rows, int[] hashes, int start, int end) {
         for (int index = start; index < end; index++) {
             int length = offsets[rows[index] + 1] - offsets[rows[index]];
             int log = getLog(hashes[index]);
@@ -172,7 +177,7 @@ final class PartitionedTexts implements GroupedValues {
         return end;
     }
 
-    private void writeHeaders(int[] groups, int start, int end) {
+    private void writeHeaders(int[] groups, int[] hashes, int start, int end) {
         for (int index = start; index < end; index++) {
             setHeader(staging, textOffsets[index], groups[index], hashes[index]);
         }
@@ -269,7 +274,8 @@ final class PartitionedTexts implements GroupedValues {
         return (int) header & MAX_LENGTH;
     }
 
+    /** A {@link KeyTable} takes the upper bits of the same hash, so the strings of one log would otherwise all collide there. */
     private static int getLog(int hash) {
-        return hash >>> (Integer.SIZE - LOG_BIT_COUNT);
+        return (hash * 0x9E3779B9) >>> (Integer.SIZE - LOG_BIT_COUNT);
     }
 }
