@@ -80,12 +80,37 @@ class DistributedAnswerTest {
         compareAnswers(random, 150, 150, Set.of(0, 14, 77), shardCount -> listSpreadLayouts(shardCount, random));
     }
 
+    /** Each worker of a small, busy cluster holds most shards, so the stages around large exchanges move to one of them. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbWithConsolidatedStages(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        compareAnswers(
+                random,
+                4 + seed % 2,
+                12,
+                Set.of(),
+                shardCount -> seed % 3 == 0 ? listSpreadLayouts(shardCount, random) : listPlainLayouts(shardCount),
+                1e9);
+    }
+
     private static void compareAnswers(
             RandomGenerator random,
             int workerCount,
             int shardCount,
             Set<Integer> avoidedWorkers,
             IntFunction<List<Distribution>> layoutFactory)
+            throws SQLException {
+        compareAnswers(random, workerCount, shardCount, avoidedWorkers, layoutFactory, Double.NaN);
+    }
+
+    private static void compareAnswers(
+            RandomGenerator random,
+            int workerCount,
+            int shardCount,
+            Set<Integer> avoidedWorkers,
+            IntFunction<List<Distribution>> layoutFactory,
+            double delayNanos)
             throws SQLException {
         List<Distribution> layouts = layoutFactory.apply(shardCount);
         FakeCatalog catalog = new FakeCatalog(workerCount);
@@ -103,7 +128,7 @@ class DistributedAnswerTest {
                 String sql = new RandomRelations(random).generateQuery(2);
                 BoundQuery query = catalog.bindQuery(planner, sql);
                 DistributedPlan plan = query.planDistributed(
-                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> Double.NaN));
+                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> delayNanos));
 
                 assertThat(plan.isValid(catalog)).isTrue();
                 Supplier<String> description = () ->

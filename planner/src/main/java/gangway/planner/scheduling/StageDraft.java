@@ -82,6 +82,13 @@ final class StageDraft {
                 .anyMatch(stage -> !stage.template.output().keyColumns().isEmpty() && stage.template.origin() == null);
     }
 
+    /** Creates one task, which has all partitions. */
+    void assignWorker(int worker) {
+        int[] workerMap = new int[Math.max(getShardCount(), template.shardCount())];
+        Arrays.fill(workerMap, worker);
+        assignWorkers(workerMap, WorkerAssigner.toBitSet(workerMap));
+    }
+
     /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */
     void assignWorkers(int[] workerByPartition, BitSet taskWorkers) {
         producers.forEach(producer -> producer.consumerWorkerMap = workerByPartition);

@@ -98,11 +98,17 @@ final class StageFuser {
         return consumer.workers.length == 1 && Arrays.equals(producer.workers, consumer.workers) && !losesThreads;
     }
 
-    /** Merges the two steps of an operator that no exchange separates any longer. */
+    private static PlanNode skipDisjointStep(PlanNode node) {
+        return node instanceof Aggregate aggregate && aggregate.step() == Aggregate.Step.DISJOINT
+                ? aggregate.input()
+                : node;
+    }
+
+    /** Merges the steps of an operator that no exchange separates any longer. */
     private static PlanNode mergeSteps(PlanNode node) {
         if (node instanceof Aggregate last
                 && last.step() == Aggregate.Step.FINAL
-                && last.input() instanceof Aggregate first
+                && skipDisjointStep(last.input()) instanceof Aggregate first
                 && first.step() == Aggregate.Step.PARTIAL) {
             return new Aggregate(first.input(), Aggregate.Step.SINGLE, first.groupColumns(), first.calls());
         }

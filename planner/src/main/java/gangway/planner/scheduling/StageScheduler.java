@@ -97,7 +97,13 @@ public final class StageScheduler {
             return scheduleWrite(
                     plan, write, ShardPruner.getAllShards(write.table().getShardCount()));
         }
-        plan.stages().forEach(stage -> addDraft(stage, plan));
+        PlanConsolidator.Consolidation consolidation = workerAssigner.tryConsolidate(plan);
+        BoundPlan finalPlan = consolidation == null ? plan : consolidation.plan();
+        finalPlan.stages().forEach(stage -> addDraft(stage, finalPlan));
+        if (consolidation != null) {
+            consolidation.stageIds().stream()
+                    .forEach(stageId -> drafts.get(stageId).assignWorker(consolidation.worker()));
+        }
         return scheduleDrafts();
     }
 

@@ -9,6 +9,7 @@ import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.cost.Costs;
+import gangway.planner.template.BoundPlan;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,9 +57,15 @@ final class WorkerAssigner {
         loads = new WorkerLoads(layout.getLiveWorkers(), delayNanosByWorker, random);
     }
 
-    /** Returns false if shards that one task must read have no common replica. Throws 58030 if one has no replica. */
+    PlanConsolidator.@Nullable Consolidation tryConsolidate(BoundPlan plan) {
+        return PlanConsolidator.tryConsolidate(plan, layout, loads, avoidedWorkers);
+    }
+
+    /** Assigns the stages that have no workers yet. Returns false if shards that one task must read have no common replica. Throws 58030 if one has no replica. */
     boolean assignWorkers(List<StageDraft> stages) {
         List<StageDraft> orderedStages = new ArrayList<>(stages);
+        orderedStages.removeIf(stage -> stage.workers.length > 0);
+        stages.forEach(stage -> usedWorkers.or(toBitSet(stage.workers)));
         // The sort is stable, so each stage without sharded tables still follows its producers.
         orderedStages.sort(Comparator.comparingDouble(stage -> isBoundToShards(stage) ? -stage.work : 1));
         for (StageDraft stage : orderedStages) {

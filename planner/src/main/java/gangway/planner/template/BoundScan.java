@@ -37,6 +37,12 @@ public record BoundScan(
         return ShardPruner.maySelectHotKey(template.table(), domains);
     }
 
+    /** Returns a scan of only {@code newShards}, with the estimates of this one. */
+    public BoundScan withShards(int scanId, BitSet newShards) {
+        ScanTemplate renumbered = new ScanTemplate(scanId, template.table(), template.columns(), template.predicate());
+        return new BoundScan(renumbered, domains, residual, newShards, emittedRowCount, rowCount, work);
+    }
+
     /** Returns the nodes that compute {@code outputs}. The scan does not emit a column that only a domain uses. */
     PlanNode createNodes(List<Expression> outputs) {
         BitSet usedColumns = new BitSet();

@@ -50,6 +50,18 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
         int rowsPerMatch = shards.cardinality() < table.getShardCount() ? INDEX_GRANULE_ROW_COUNT : Batch.MAX_ROW_COUNT;
         double testedRowCount =
                 Math.min(tableRowCount * shards.cardinality() / table.getShardCount(), emittedRowCount * rowsPerMatch);
+        double work = Costs.estimateScan(
+                        testedRowCount,
+                        emittedRowCount,
+                        estimateRowBytes(layout),
+                        split.residual().size())
+                + emittedRowCount * ExpressionCosts.estimateWork(split.residual());
+        return new BoundScan(
+                this, domains, split.residual(), shards, emittedRowCount, Cardinality.clampRowCount(rowCount), work);
+    }
+
+    public double estimateRowBytes(DataLayout layout) {
+        double tableRowCount = (double) layout.getRowCount(table.id());
         double rowBytes = 0;
         for (ScanColumn column : columns) {
             rowBytes += column.type().getRepresentation() == TypeKind.Representation.TEXT
@@ -59,14 +71,7 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                                     / Math.max(1, tableRowCount))
                     : Long.BYTES;
         }
-        double work = Costs.estimateScan(
-                        testedRowCount,
-                        emittedRowCount,
-                        rowBytes,
-                        split.residual().size())
-                + emittedRowCount * ExpressionCosts.estimateWork(split.residual());
-        return new BoundScan(
-                this, domains, split.residual(), shards, emittedRowCount, Cardinality.clampRowCount(rowCount), work);
+        return rowBytes;
     }
 
     /** Estimates the column at {@code index} before the predicate. */

@@ -29,7 +29,7 @@ public record StageTemplate(
         this(root, output, hasFreeWidth, work, rowCount, rowBytes, null, 0);
     }
 
-    StageTemplate withRoot(PlanNode newRoot, double newWork) {
+    public StageTemplate withRoot(PlanNode newRoot, double newWork) {
         return new StageTemplate(newRoot, output, hasFreeWidth, newWork, rowCount, rowBytes, origin, shardCount);
     }
 }
