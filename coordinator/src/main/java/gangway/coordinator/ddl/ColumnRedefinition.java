@@ -149,7 +149,7 @@ final class ColumnRedefinition {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "dropping or converting the distribution column \"%s\" is not supported"
                             .formatted(table.columns().get(columnIndex).name()),
-                    "Copy the table with CREATE TABLE AS.");
+                    "Choose another key first, with ALTER TABLE ... SET DISTRIBUTED BY.");
         }
     }
 }

@@ -25,6 +25,7 @@ import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.node.NodeTimer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,10 @@ final class RunDriver {
     private static final SqlError RUN_ENDED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the run of the layout change has ended");
     private static final long PROGRESS_INTERVAL_MILLIS = 1_000;
+
+    /** The first round copies a whole table under one grant. */
+    private static final TeamOptions TEAM_OPTIONS =
+            new TeamOptions(null, null, Duration.ofDays(1).toMillis(), null, null, null);
 
     private record RunningPass(CopyPass pass, QueryHandle handle) {}
 
@@ -62,8 +67,7 @@ final class RunDriver {
         try {
             if (!controlPlane.getCatalog().teams().containsKey(LayoutRun.TEAM)) {
                 Blocking.awaitFuture(controlPlane.commitTransaction(
-                        List.of(new CatalogChange.CreateTeam(
-                                LayoutRun.TEAM, TeamOptions.NONE, /* ifNotExists= */ true)),
+                        List.of(new CatalogChange.CreateTeam(LayoutRun.TEAM, TEAM_OPTIONS, /* ifNotExists= */ true)),
                         List.of()));
             }
             while (performAction(run.getNextAction(
