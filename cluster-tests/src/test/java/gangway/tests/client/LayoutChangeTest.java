@@ -246,6 +246,23 @@ class LayoutChangeTest extends ClientTestBase {
     }
 
     @Test
+    void failsIfTheNewLayoutExceedsTheStorageLimit() throws SQLException {
+        client.execute("CREATE TEAM archivists");
+        createTable("boxes", 20_000);
+        String byteCount = client.queryRows(
+                        "SELECT sum(byte_count) / 2 + 1000 FROM gangway.shards WHERE table_name = 'boxes'")
+                .getFirst()
+                .split("\\.", -1)[0];
+        client.execute(
+                "ALTER TABLE boxes OWNER TO archivists",
+                "ALTER TEAM archivists SET (storage_limit = '%sB')".formatted(byteCount));
+
+        client.assertError("53100", "ALTER TABLE boxes SET (shards = 200)");
+
+        client.assertRows("SELECT count(DISTINCT shard) FROM gangway.shards WHERE table_name = 'boxes'", "8");
+    }
+
+    @Test
     void refusesInvalidChanges() throws SQLException {
         createTable("rates", 10);
         client.execute(

@@ -45,7 +45,7 @@ public record LayoutChanges(ControlPlane controlPlane) {
         }
     }
 
-    /** Returns once {@code table} has the layout {@code target}. Throws the error of the change, which {@code cancellation} also ends. */
+    /** Returns once {@code table} has the layout {@code target}. Throws the error of the change, which a cancel request or a timeout also ends. */
     public void changeLayout(Table table, Distribution target, String reason, Cancellation cancellation) {
         Catalog catalog = controlPlane.getCatalog();
         LayoutChange change = table.findActiveLayoutChange();
@@ -67,6 +67,10 @@ public record LayoutChanges(ControlPlane controlPlane) {
                 cancellation.throwIfCanceled();
                 Blocking.sleep(POLL_INTERVAL);
             } catch (SqlException exception) {
+                if (exception.getState() != SqlState.QUERY_CANCELED || cancellation.isTerminated()) {
+                    // The session ends, as when its coordinator stops, and the change continues.
+                    throw exception;
+                }
                 // The change may have succeeded first, which the next check shows unless the managers are unreachable.
                 var _ = Blocking.awaitFuture(controlPlane
                         .commitTransaction(

@@ -77,6 +77,11 @@ public final class Workload implements AutoCloseable {
         adminSession = new SqlSession(endpoints, "admin", endpoints::drawCoordinatorIndex);
         WorkloadSize size =
                 new WorkloadSize(SCALE, queryInteger("SELECT count(*) FROM gangway.nodes WHERE role = 'worker'"));
+        // The checker requires this limit of every team, and an automatic layout change can start during the load.
+        try (Connection connection = endpoints.openConnection(0, "admin")) {
+            SqlSession.executeUpdate(
+                    connection, "CREATE TEAM gangway_layout WITH (thread_limit = %s)".formatted(THREAD_LIMIT));
+        }
         List<GeneratedTable> tables = FreightTables.defineTables(size, seed);
         trace = TraceGenerator.generateTrace(size, seed, analystCount, QUERIES_PER_CLIENT);
         TableLoader.GANGWAY.loadTables(() -> endpoints.openConnection(0, "admin"), tables, ProgressListener.SILENT);
