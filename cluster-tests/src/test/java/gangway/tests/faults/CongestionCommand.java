@@ -34,7 +34,7 @@ final class CongestionCommand implements Callable<Integer> {
     private static final double MAX_P99_RATIO_OF_SLOWDOWN = 1.3;
 
     /** They keep the use of cores and memory low, so that the links are the limit. See also {@link LocalRun}. */
-    private static final List<String> JVM_OPTIONS = List.of(
+    static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:CompilerDirectivesFile="
                     + ProcessCluster.HOME.resolve("cluster-tests/src/test/resources/cipher-compiler-directives.json"),

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             PeakFailureCommand.class,
             RackFaultsCommand.class,
             RackPeakCommand.class,
+            RepairTrafficCommand.class,
             CongestionCommand.class,
             SoakCommand.class,
             RecordCommand.class,

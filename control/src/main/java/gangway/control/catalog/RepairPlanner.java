@@ -317,6 +317,9 @@ public final class RepairPlanner {
             }
             Integer destination =
                     destinations.findDestination(remaining, assigned, isDraining ? Purpose.REPAIR : Purpose.BALANCE);
+            if (isDraining && destination != null && awaitsSecondDomain(assigned, source, destination)) {
+                return;
+            }
             if (destination != null
                     && (isDraining
                             || computeDiversityGain(assigned, source, destination) > 0
@@ -325,6 +328,15 @@ public final class RepairPlanner {
                 return;
             }
         }
+    }
+
+    /** Returns whether the move would leave the shard in one rack or host only because an active worker is dead or stalled. */
+    private boolean awaitsSecondDomain(List<Integer> assigned, int source, int destination) {
+        return !isRedundant(copyWithReplacement(assigned, source, destination), assigned)
+                && catalog.workers().stream()
+                        .filter(worker -> worker.isActive() && !destinations.containsWorker(worker.index()))
+                        .anyMatch(
+                                worker -> isRedundant(copyWithReplacement(assigned, source, worker.index()), assigned));
     }
 
     /** The move is staged if the replicas that stay would not let an earlier write commit. See {@link ShardPlacement}. */

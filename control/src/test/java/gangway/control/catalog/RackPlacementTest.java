@@ -183,6 +183,24 @@ final class RackPlacementTest {
         assertThat(catalog.getWorker(0).membership()).isEqualTo(Worker.Membership.DRAINED);
     }
 
+    @Test
+    void drainWaitsForTheOnlyOtherWorkerOfTheSecondRack() {
+        registerWorkers(listRacks("3 2"));
+        createTable(TABLE_ID, 5);
+        applyChange(new CatalogChange.SetWorkerAlive(4, 1, false));
+        applyChange(new CatalogChange.DrainWorker("worker-3"));
+
+        BitSet none = new BitSet();
+        catalog = catalog.applyChanges(
+                RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(none, none, none, none), Set.of()));
+        assertRackCount(2);
+
+        applyChange(new CatalogChange.SetWorkerAlive(4, 1, true));
+        runRepairs();
+        assertRackCount(2);
+        assertThat(catalog.getWorker(3).membership()).isEqualTo(Worker.Membership.DRAINED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void commitNeedsTwoRacks(boolean isReplicated) {

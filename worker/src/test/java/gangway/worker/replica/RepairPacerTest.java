@@ -12,10 +12,10 @@ final class RepairPacerTest {
     private final RepairPacer pacer = new RepairPacer(() -> true);
 
     @Test
-    void usesAFifthOfTheRateOfRecentChunksWithinItsBounds() {
-        assertThat(addSamples(CHUNK_BYTES, Duration.ofMillis(10))).isCloseTo(20.0 * CHUNK_BYTES, withinPercentage(1));
+    void usesATenthOfTheRateOfRecentChunksWithinItsBounds() {
+        assertThat(addSamples(CHUNK_BYTES, Duration.ofMillis(10))).isCloseTo(10.0 * CHUNK_BYTES, withinPercentage(1));
         assertThat(addSamples(CHUNK_BYTES, Duration.ofSeconds(5))).isEqualTo(RepairPacer.MIN_BYTES_PER_SECOND);
-        assertThat(addSamples(CHUNK_BYTES, Duration.ofMillis(1))).isEqualTo(RepairPacer.MAX_BYTES_PER_SECOND);
+        assertThat(addSamples(CHUNK_BYTES, Duration.ofNanos(500_000))).isEqualTo(RepairPacer.MAX_BYTES_PER_SECOND);
     }
 
     @Test
@@ -29,7 +29,7 @@ final class RepairPacerTest {
         long startNanos = System.nanoTime();
 
         // The limiter may have saved the permits of one second, and charges each call to the next one.
-        pacer.awaitNextChunk(CHUNK_BYTES * 5 / 4, Duration.ofSeconds(1).toNanos(), /* isUrgent= */ false);
+        pacer.awaitNextChunk(CHUNK_BYTES * 5 / 16, Duration.ofSeconds(1).toNanos(), /* isUrgent= */ false);
         pacer.awaitNextChunk(1, 0, /* isUrgent= */ false);
 
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(200));
