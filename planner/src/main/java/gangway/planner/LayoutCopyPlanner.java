@@ -27,7 +27,7 @@ public final class LayoutCopyPlanner {
 
     /**
      * Returns the plan that inserts the scanned rows of {@code source} into {@code destination}, or deletes their copies there. The
-     * shard and the id of a copy depend only on the stored row, so both kinds of plan agree on them.
+     * shard of a copy depends only on the stored row, so both kinds of plan agree on it.
      */
     public static DistributedPlan planCopy(
             TableDefinition source,

@@ -14,7 +14,6 @@ final class RowGroup {
 
     static final int MAX_BLOCK_COUNT = 64;
 
-    private static final long FILE_ID_BIT = 1L << 62;
     private static final int SHARD_BIT_COUNT = 12;
 
     private final SegmentFile file;
@@ -114,9 +113,7 @@ final class RowGroup {
         }
         if (column.columnId() == StoredColumn.FILE_ID.columnId()) {
             // A table has at most 4,096 shards, and a write id is a log index.
-            return FILE_ID_BIT
-                    | file.getId().writeId() << SHARD_BIT_COUNT
-                    | file.getId().shard();
+            return file.getId().writeId() << SHARD_BIT_COUNT | file.getId().shard();
         }
         return column.missingValue();
     }

@@ -83,9 +83,19 @@ final class RowLocator {
         return RowIdSet.fromBitmaps(storedIds);
     }
 
+    /** Finds the rows that a layout change has copied into this segment from {@code sources}, which are file ids and positions. */
+    void searchCopies(RowIdSet sources, RowConsumer consumer) {
+        searchRows(StoredColumn.SOURCE_FILE_ID, StoredColumn.SOURCE_POSITION, sources, consumer);
+    }
+
     private void searchRows(RowIdSet ids, RowConsumer consumer) {
-        ColumnReader writeIdReader = new ColumnReader(StoredColumn.WRITE_ID);
-        ColumnReader rowIndexReader = new ColumnReader(StoredColumn.ROW_INDEX);
+        searchRows(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX, ids, consumer);
+    }
+
+    private void searchRows(
+            StoredColumn writeIdColumn, StoredColumn rowIndexColumn, RowIdSet ids, RowConsumer consumer) {
+        ColumnReader writeIdReader = new ColumnReader(writeIdColumn);
+        ColumnReader rowIndexReader = new ColumnReader(rowIndexColumn);
         RowSelection selection = new RowSelection();
         for (RowGroup rowGroup : rowGroups) {
             Chunk writeIds = requireNonNull(writeIdReader.findChunk(rowGroup));

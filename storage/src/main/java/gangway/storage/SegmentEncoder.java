@@ -92,6 +92,12 @@ public final class SegmentEncoder {
         return isFirstDeletion;
     }
 
+    /** Replaces the deleted rows by {@code ids}. */
+    public void replaceDeletions(RowIdSet ids) {
+        deletionsByWriteId.clear();
+        ids.forEachWrite(deletionsByWriteId::put);
+    }
+
     /** Stores the times of all of this segment's deletions, which otherwise have the time of its commit. */
     public void setDeletionTimes(DeletionTimes times) {
         deletionTimes = times;

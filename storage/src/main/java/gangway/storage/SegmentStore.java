@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import gangway.columnar.DiskFiles;
+import gangway.columnar.RowIdSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The segments in one directory: each in a file named {@code TABLE_SHARD_WRITE.segment}, or in the {@link SegmentLog}.
@@ -162,6 +165,21 @@ public final class SegmentStore implements AutoCloseable {
     /** {@code getCommitTime} gives the timestamp of each write of {@code inputs}. */
     public CompactionInputs openCompactionInputs(long tableId, ShardVersion inputs, LongUnaryOperator getCommitTime) {
         return new CompactionInputs(openSegments(tableId, inputs.shard(), inputs.writeIds()), getCommitTime);
+    }
+
+    /** Returns the ids of the rows that a layout change has copied from {@code sources} into the segments of {@code copies}. */
+    public RowIdSet findCopiedRows(long tableId, ShardVersion copies, RowIdSet sources) {
+        Map<Long, RoaringBitmap> positionsByWriteId = new HashMap<>();
+        for (long writeId : copies.writeIds()) {
+            openSegment(new SegmentId(tableId, copies.shard(), writeId))
+                    .locator()
+                    .searchCopies(
+                            sources,
+                            (position, _, _) -> positionsByWriteId
+                                    .computeIfAbsent(writeId, _ -> new RoaringBitmap())
+                                    .add(position));
+        }
+        return RowIdSet.fromBitmaps(positionsByWriteId);
     }
 
     /** Returns whether the segment has rows that were written without the column {@code columnId}. */

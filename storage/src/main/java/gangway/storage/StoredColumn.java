@@ -16,11 +16,17 @@ public record StoredColumn(
     /** The index of the row in the segment of its write. It cannot be filtered. */
     public static final StoredColumn ROW_INDEX = new StoredColumn(-3, DataType.BIGINT);
 
-    /** Identifies the segment that holds the row among those of its table, and differs from every write id. It cannot be filtered. */
+    /** Identifies the segment that holds the row among those of its table. It cannot be filtered. */
     public static final StoredColumn FILE_ID = new StoredColumn(-8, DataType.BIGINT);
 
     /** The index of the row in the segment that holds it. It cannot be filtered. */
     public static final StoredColumn FILE_POSITION = new StoredColumn(-9, DataType.BIGINT);
+
+    /** The {@link #FILE_ID} of the row that a layout change has copied. Only the files of that change store it. */
+    public static final StoredColumn SOURCE_FILE_ID = new StoredColumn(-10, DataType.BIGINT);
+
+    /** Likewise, its {@link #FILE_POSITION}. */
+    public static final StoredColumn SOURCE_POSITION = new StoredColumn(-11, DataType.BIGINT);
 
     /** The timestamp of the commit that added the row. Compaction stores it. */
     public static final StoredColumn INSERTION_TIME = new StoredColumn(-4, DataType.BIGINT, 0L);

@@ -108,6 +108,7 @@ final class TableCopy {
                         new CopyPass(
                                 table.definition(),
                                 staging,
+                                List.of(),
                                 /* isDeletion= */ false,
                                 insertingIds,
                                 Map.of(),
@@ -115,6 +116,7 @@ final class TableCopy {
                         new CopyPass(
                                 table.definition(),
                                 staging,
+                                listInsertions(staging.definition()),
                                 /* isDeletion= */ true,
                                 deletingIds,
                                 copiedIds,
@@ -124,14 +126,7 @@ final class TableCopy {
     }
 
     void addWrite(long writeId, List<ShardWrite> files) {
-        writes.add(new CatalogChange.AppendWrite(
-                tableId,
-                0,
-                writeId,
-                /* isCompaction= */ false,
-                files,
-                Map.of(),
-                WriteFootprint.createWithoutDeletions(0, /* hasInsertions= */ false)));
+        writes.add(createWrite(tableId, /* schemaVersion= */ 0, writeId, files));
     }
 
     List<CatalogChange.AppendWrite> listWrites() {
@@ -160,6 +155,25 @@ final class TableCopy {
                 copiedFileCount,
                 yieldsToWrites,
                 timeMillis);
+    }
+
+    private List<CatalogChange.AppendWrite> listInsertions(TableDefinition staging) {
+        return writes.stream()
+                .filter(write -> write.shards().stream().anyMatch(file -> file.rowCount() > 0))
+                .map(write -> createWrite(staging.id(), staging.schemaVersion(), write.writeId(), write.shards()))
+                .toList();
+    }
+
+    private static CatalogChange.AppendWrite createWrite(
+            long writtenTableId, int schemaVersion, long writeId, List<ShardWrite> files) {
+        return new CatalogChange.AppendWrite(
+                writtenTableId,
+                schemaVersion,
+                writeId,
+                /* isCompaction= */ false,
+                files,
+                Map.of(),
+                WriteFootprint.createWithoutDeletions(0, /* hasInsertions= */ false));
     }
 
     private CatalogChange.CreateTable createStaging(TableDefinition source) {

@@ -260,6 +260,9 @@ final class StartMessages {
                                 .filter(index -> catalog.getWorker(index).isAlive())
                                 .toArray(),
                         DurabilityRule.findRequiredWorkers(catalog, table, shard),
+                        copy != null && copy.pass().isDeletion()
+                                ? table.writes().getWriteIds(shard)
+                                : null,
                         degradedWorkers));
     }
 

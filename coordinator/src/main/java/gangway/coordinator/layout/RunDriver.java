@@ -127,7 +127,7 @@ final class RunDriver {
                 pass,
                 queries.submitQuery(QuerySpecification.createInternal(
                         request,
-                        new TransactionView(List.of(pass.staging()), null, () -> true, Catalog::applyChanges),
+                        new TransactionView(pass.listStagingChanges(), null, () -> true, Catalog::applyChanges),
                         new QuerySpecification.DistributedWork(new CopyPassPlanner(pass), Integer.MAX_VALUE, null),
                         catalog -> {
                             pass.checkFiles(catalog);

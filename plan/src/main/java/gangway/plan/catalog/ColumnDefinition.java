@@ -26,7 +26,7 @@ public record ColumnDefinition(
             new ColumnDefinition(-2, "$write_id", DataType.BIGINT, false),
             new ColumnDefinition(-3, "$row_index", DataType.BIGINT, false));
 
-    /** The pseudo-columns that name a row's segment and its position there. A layout change makes them the id of the row's copy. */
+    /** The pseudo-columns that name a row's segment and its position there. A layout change stores them with the row's copy. */
     public static final List<ColumnDefinition> ROW_LOCATION = List.of(
             new ColumnDefinition(-8, "$file_id", DataType.BIGINT, false),
             new ColumnDefinition(-9, "$file_position", DataType.BIGINT, false));

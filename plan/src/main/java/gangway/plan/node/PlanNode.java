@@ -296,7 +296,7 @@ public sealed interface PlanNode {
             return operation == Operation.DELETE ? 0 : table.columns().size();
         }
 
-        /** Returns whether the shard of each inserted row is followed by its id, as in a compaction or a layout change. */
+        /** Returns whether the shard of each inserted row is followed by its id, for a compaction, or by its source, for a layout change. */
         public boolean storesRowIds() {
             return operation == Operation.INSERT && input.getOutputTypes().size() > getShardColumn() + 1;
         }

@@ -30,9 +30,11 @@ public record TaskAssignment(
      * The live replicas of one shard.
      *
      * @param requiredWorkers those without which the write cannot commit, even if all others store it
+     * @param copyWriteIds if the task deletes rows that a layout change has copied, the writes that hold the copies
      * @param degradedWorkers those for which the write does not wait once the others suffice
      */
-    public record Replicas(int[] workers, int[] requiredWorkers, int[] degradedWorkers) {}
+    public record Replicas(
+            int[] workers, int[] requiredWorkers, long @Nullable [] copyWriteIds, int[] degradedWorkers) {}
 
     /**
      * The task's streams in one exchange.

@@ -135,16 +135,23 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
                     List.of(readable[durationMillis % readable.length]),
                     List.of()));
         }
-        Catalog staged = catalog.applyChanges(List.of(pass.staging()));
+        Catalog staged = catalog.applyChanges(pass.listStagingChanges());
         for (int shard : targetShards) {
             List<Integer> writers = staged.getShard(pass.staging().definition().id(), shard).replicas().stream()
                     .map(Replica::workerIndex)
                     .filter(index -> catalog.getWorker(index).isAlive())
                     .toList();
-            if (writers.isEmpty()) {
+
+            long stagingId = pass.staging().definition().id();
+            int[] readable = staged.getReadableReplicas(stagingId, shard);
+            if (readable.length == 0) {
                 return null;
             }
-            accesses.add(new ShardAccess(shard, List.of(), List.of(), writers));
+            accesses.add(new ShardAccess(
+                    shard,
+                    Longs.asList(staged.getTable(stagingId).writes().getWriteIds(shard)),
+                    List.of(readable[durationMillis % readable.length]),
+                    writers));
         }
         int[] threadsByWorker = new int[catalog.workers().size()];
         accesses.forEach(access -> Iterables.concat(access.readers(), access.writers())

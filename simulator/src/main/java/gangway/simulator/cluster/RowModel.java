@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -35,8 +36,9 @@ final class RowModel {
 
     private record RowId(long fileId, int position) {}
 
-    /** {@code value} is unique, and is the spread column. */
-    private record Row(RowId id, long key, long value) {}
+    /** {@code value} is unique, and is the spread column. {@code source} is the location from which a layout change copied the row. */
+    private record Row(
+            RowId id, long key, long value, @Nullable RowId source) {}
 
     private record Content(List<Row> rows, Set<RowId> deletions) {}
 
@@ -49,7 +51,7 @@ final class RowModel {
 
     /** Returns the shards to which {@code pass} writes. */
     Set<Integer> listTargetShards(CopyPass pass) {
-        return copyRows(pass).keySet();
+        return copyRows(pass, /* copyWriteId= */ 0).keySet();
     }
 
     /** Computes the files of an attempt, and returns their write. */
@@ -57,7 +59,7 @@ final class RowModel {
             SimulatedAttempt attempt, QueryModel model, QueryModel.Plan plan, @Nullable CopyPass pass) {
         long writeId = attempt.grant.grantIndex();
         Table table = attempt.catalog.getTable(QueryModel.TABLE_ID);
-        Map<Integer, Content> copies = pass == null ? Map.of() : copyRows(pass);
+        Map<Integer, Content> copies = pass == null ? Map.of() : copyRows(pass, writeId);
         Effect effect = new Effect(new ArrayList<>(), new ArrayList<>());
         List<ShardWrite> files = new ArrayList<>();
         Map<Integer, byte[]> deletedIds = new TreeMap<>();
@@ -130,7 +132,7 @@ final class RowModel {
     private Content changeRow(Table table, QueryModel.ShardAccess access, long writeId, Effect effect) {
         Distribution layout = table.definition().distribution();
         for (long key = writeId; key < writeId + 4 * KEY_COUNT; key++) {
-            Row row = new Row(new RowId(writeId, 0), key % KEY_COUNT, nextValue++);
+            Row row = new Row(new RowId(writeId, 0), key % KEY_COUNT, nextValue++, null);
             if (belongsTo(row, layout, access.shard())) {
                 List<Row> liveRows =
                         mergeFiles(access.shard(), access.readWriteIds()).rows();
@@ -155,7 +157,7 @@ final class RowModel {
         return new Content(rows, deletions);
     }
 
-    private Map<Integer, Content> copyRows(CopyPass pass) {
+    private Map<Integer, Content> copyRows(CopyPass pass, long copyWriteId) {
         Map<Integer, Content> outputs = new TreeMap<>();
         pass.newWriteIdsByShard().forEach((shard, newWriteIds) -> {
             Content added = mergeFiles(shard, Longs.asList(newWriteIds));
@@ -166,19 +168,37 @@ final class RowModel {
                     if (pass.isDeletion()
                             ? added.deletions().contains(row.id())
                             : added.rows().contains(row)) {
-                        Row copy =
-                                new Row(new RowId(-(writeId << Byte.SIZE | shard), position), row.key(), row.value());
+                        RowId source = new RowId((writeId << Byte.SIZE) | shard, position);
+                        int targetShard =
+                                getShard(row, pass.staging().definition().distribution());
                         Content output = outputs.computeIfAbsent(
-                                getShard(copy, pass.staging().definition().distribution()),
-                                _ -> new Content(new ArrayList<>(), new LinkedHashSet<>()));
-                        var _ = pass.isDeletion()
-                                ? output.deletions().add(copy.id())
-                                : output.rows().add(copy);
+                                targetShard, _ -> new Content(new ArrayList<>(), new LinkedHashSet<>()));
+                        if (pass.isDeletion()) {
+                            output.deletions().add(findCopy(pass, targetShard, source));
+                        } else {
+                            output.rows()
+                                    .add(new Row(
+                                            new RowId(copyWriteId, output.rows().size()),
+                                            row.key(),
+                                            row.value(),
+                                            source));
+                        }
                     }
                 }
             }
         });
         return outputs;
+    }
+
+    private RowId findCopy(CopyPass pass, int shard, RowId source) {
+        return pass.earlierInsertions().stream()
+                .flatMap(write ->
+                        Stream.ofNullable(contentsByFile.get(new FileId(QueryModel.TABLE_ID, shard, write.writeId()))))
+                .flatMap(content -> content.rows().stream())
+                .filter(row -> source.equals(row.source()))
+                .map(Row::id)
+                .findFirst()
+                .orElseThrow(() -> new PromiseViolation("P6", "shard %s has no copy of %s".formatted(shard, source)));
     }
 
     private Content getContent(int shard, long writeId) {

@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import gangway.columnar.RowIdSet;
 import gangway.rpc.query.TaskReport;
 import gangway.storage.PendingSegment;
@@ -7,6 +9,7 @@ import gangway.storage.RowOrder;
 import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
+import gangway.storage.ShardVersion;
 import gangway.storage.StoredColumn;
 import gangway.worker.replica.UnwritableSegmentException;
 import java.io.IOException;
@@ -49,6 +52,21 @@ final class ShardWriter implements AutoCloseable {
         boolean isFirstDeletion = encoder.deleteRow(writeId, rowIndex);
         deletedRowCount += isFirstDeletion ? 1 : 0;
         return isFirstDeletion;
+    }
+
+    /** Deletes, in place of the source rows that {@link #deleteRow} has named, their copies in {@code copyWriteIds}. */
+    void translateDeletions(SegmentStore store, long[] copyWriteIds) {
+        RowIdSet copies =
+                store.findCopiedRows(id.tableId(), new ShardVersion(id.shard(), copyWriteIds), encoder.getDeletedIds());
+        long[] copyCount = {0};
+        copies.forEachWrite((_, positions) -> copyCount[0] += positions.getLongCardinality());
+        checkState(
+                copyCount[0] == deletedRowCount,
+                "%s deletes %s rows, which have %s copies",
+                id,
+                deletedRowCount,
+                copyCount[0]);
+        encoder.replaceDeletions(copies);
     }
 
     /** Encodes the remaining rows, and passes the segment to {@code replicator}. */

@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
@@ -90,7 +92,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
         columns = node.table().columns();
         columns.forEach(column -> storedColumns.add(new StoredColumn(column.id(), column.type())));
         if (storesRowIds) {
-            storedColumns.addAll(List.of(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX));
+            storedColumns.addAll(
+                    isCompaction
+                            ? List.of(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX)
+                            : List.of(StoredColumn.SOURCE_FILE_ID, StoredColumn.SOURCE_POSITION));
         }
         TaskAssignment.ShardScan scan = isCompaction ? assignment.scans().getFirst() : null;
         if (scan != null && scan.history() instanceof HistoryScan.Compaction compaction) {
@@ -154,6 +159,11 @@ final class TableWriter implements BatchSink, AutoCloseable {
         SegmentReplicator replicator =
                 new SegmentReplicator(driver, query, services.transfer(), replicasByShard, getWriteKind());
         for (ShardWriter writer : writersByShard.values()) {
+            long[] copyWriteIds =
+                    requireNonNull(replicasByShard.get(writer.getId().shard())).copyWriteIds();
+            if (copyWriteIds != null) {
+                writer.translateDeletions(services.store(), copyWriteIds);
+            }
             writer.finishFile(replicator);
             driver.checkpoint();
         }
