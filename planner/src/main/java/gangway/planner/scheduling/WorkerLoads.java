@@ -1,5 +1,7 @@
 package gangway.planner.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
@@ -53,13 +55,14 @@ final class WorkerLoads {
 
     /** Returns the {@code count} of {@code workers} with the least {@link #drawLoad load}, except those far above the median of these. */
     int[] selectLeastLoaded(int[] workers, int count) {
+        // Concurrent plans change the delays, so each is read once.
         Map<Integer, Double> loadsByWorker = Maps.toMap(Ints.asList(workers), this::drawLoad);
         List<Integer> selected =
                 Ordering.natural().onResultOf(Functions.forMap(loadsByWorker)).leastOf(Ints.asList(workers), count);
-        double maxLoad = OVERLOAD_FACTOR * drawLoad(selected.get(selected.size() / 2));
+        double maxLoad = OVERLOAD_FACTOR * requireNonNull(loadsByWorker.get(selected.get(selected.size() / 2)));
         return selected.stream()
                 .mapToInt(Integer::intValue)
-                .filter(worker -> drawLoad(worker) <= maxLoad)
+                .filter(worker -> requireNonNull(loadsByWorker.get(worker)) <= maxLoad)
                 .toArray();
     }
 
