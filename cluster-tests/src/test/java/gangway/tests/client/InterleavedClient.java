@@ -29,6 +29,7 @@ final class InterleavedClient implements AutoCloseable {
             String requestId, boolean isRepeatableRead, List<ModelStatement> statements, List<String> replies) {}
 
     private final int port;
+    private final FairTeam.Login login;
     private final String schema;
     private final String name;
     private final Random random;
@@ -42,9 +43,16 @@ final class InterleavedClient implements AutoCloseable {
     private boolean isRepeat;
 
     InterleavedClient(
-            int port, String schema, String name, Random random, ModelDatabase committed, List<String> transcript)
+            int port,
+            FairTeam.Login login,
+            String schema,
+            String name,
+            Random random,
+            ModelDatabase committed,
+            List<String> transcript)
             throws IOException {
         this.port = port;
+        this.login = login;
         this.schema = schema;
         this.name = name;
         this.random = random;
@@ -63,6 +71,10 @@ final class InterleavedClient implements AutoCloseable {
             script = isRepeat ? committedScripts.get(random.nextInt(committedScripts.size())) : drawScript();
             model = new ModelTransaction(committed, script.isRepeatableRead());
             nextIndex = 0;
+            if (login.priorityRandom() != null) {
+                assertThat(sendSql("SET gangway.priority = " + FairTeam.drawPriority(login.priorityRandom())))
+                        .isEqualTo("SET");
+            }
         }
         ModelStatement statement = script.statements().get(nextIndex++);
         boolean isLast = nextIndex == script.statements().size();
@@ -227,7 +239,7 @@ final class InterleavedClient implements AutoCloseable {
     }
 
     private void connect() throws IOException {
-        wire = WireClient.openSession(port, "admin");
+        wire = WireClient.openSession(port, login.userName());
         wire.runQuery("SET search_path = " + schema);
     }
 }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
  * tables always equal the model's.
  *
  * <p>The properties {@code gangway.transactions.seed} and {@code gangway.transactions.seeds} give the first seed and their number.
+ * A sixth more, with negative seeds, run in a {@link FairTeam} with changing priorities.
  */
 class InterleavedTransactionTest extends ClientTestBase {
     private static final int STEP_COUNT = 70;
@@ -34,12 +35,17 @@ class InterleavedTransactionTest extends ClientTestBase {
     @Timeout(value = 1, unit = TimeUnit.HOURS)
     void everyOutcomeIsThatOfTheModelOrAConflictThatChangedNothing() throws Exception {
         long firstSeed = Long.getLong("gangway.transactions.seed", 0);
-        List<Callable<String>> runs = LongStream.range(
-                        firstSeed, firstSeed + Integer.getInteger("gangway.transactions.seeds", 48))
+        int seedCount = Integer.getInteger("gangway.transactions.seeds", 48);
+        FairTeam.createTeam(client);
+        List<Callable<String>> runs = LongStream.concat(
+                        LongStream.range(firstSeed, firstSeed + seedCount / 6).map(seed -> -1 - seed),
+                        LongStream.range(firstSeed, firstSeed + seedCount))
                 .<Callable<String>>mapToObj(seed -> () -> findFailure(seed))
                 .toList();
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_SEED_COUNT)) {
-            List<String> failures = executor.invokeAll(runs).stream()
+            List<Future<String>> results = runs.stream().map(executor::submit).toList();
+            FairTeam.changePriorities(client, results);
+            List<String> failures = results.stream()
                     .map(Future::resultNow)
                     .filter(Objects::nonNull)
                     .toList();
@@ -63,11 +69,17 @@ class InterleavedTransactionTest extends ClientTestBase {
     private static void runSeed(long seed, List<String> transcript, Closer closer) throws IOException {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         ModelDatabase model = new ModelDatabase();
-        String schema = "seed_" + seed;
+        String schema = ("seed_" + seed).replace('-', '_');
         List<InterleavedClient> clients = new ArrayList<>();
         for (int index = random.nextInt(2, 5); index >= 0; index--) {
             InterleavedClient client = new InterleavedClient(
-                    getSqlPort(random.nextInt(2)), schema, "client" + index, random, model, transcript);
+                    getSqlPort(random.nextInt(2)),
+                    FairTeam.selectLogin(seed, index),
+                    schema,
+                    "client" + index,
+                    random,
+                    model,
+                    transcript);
             closer.register(client::close);
             clients.add(client);
         }

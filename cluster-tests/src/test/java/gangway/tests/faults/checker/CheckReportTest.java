@@ -11,6 +11,7 @@ import gangway.tests.faults.history.Event.BatchRows;
 import gangway.tests.faults.history.Event.BatchState;
 import gangway.tests.faults.history.Event.BatchWrite;
 import gangway.tests.faults.history.Event.CounterRead;
+import gangway.tests.faults.history.Event.FairTicket;
 import gangway.tests.faults.history.Event.Fault;
 import gangway.tests.faults.history.Event.Increment;
 import gangway.tests.faults.history.Event.LedgerRead;
@@ -46,6 +47,15 @@ class CheckReportTest {
             new Query(createCall(1000, "40001"), "REVENUE", ""),
             new Submission(createSuccess(100), "a", 10, 5),
             new TicketOutcome(createSuccess(200), 10, 5, "succeeded", 50),
+            new Submission(createFairCall(100), "ana-1", 20, 1),
+            new TicketOutcome(createFairCall(200), 20, 1, "succeeded", 63),
+            new FairTicket(20, "ana", "normal", List.of("normal"), false),
+            new Submission(createFairCall(110), "ben-1", 21, 2),
+            new TicketOutcome(createFairCall(200), 21, 2, "succeeded", 61),
+            new FairTicket(21, "ben", "normal", List.of("normal"), false),
+            new Submission(createFairCall(120), "ana-2", 22, 3),
+            new TicketOutcome(createFairCall(200), 22, 3, "succeeded", 60),
+            new FairTicket(22, "ana", "urgent", List.of("urgent"), false),
             createLedgerRead(500, 1, HOLDER, 2),
             new Event.LimitChange(createSuccess(20_000), TEAM, 1),
             new Event.LimitChange(createSuccess(22_000), TEAM, 2),
@@ -91,6 +101,16 @@ class CheckReportTest {
                         Promise.P3,
                         new Submission(call, "b", 11, 6),
                         new TicketOutcome(call, 11, 6, "succeeded", 49)),
+                plantEvents(
+                        "admission out of a user's sequence",
+                        Promise.P3,
+                        new Submission(createFairCall(5000), "ana-3", 23, 4),
+                        new TicketOutcome(createFairCall(5000), 23, 4, "succeeded", 62),
+                        new FairTicket(23, "ana", "normal", List.of("normal"), false)),
+                plantEvents(
+                        "lost change of priority",
+                        Promise.P3,
+                        new FairTicket(23, "ana", "normal", List.of("urgent"), true)),
                 plantEvents("late reclaim in the ledger", Promise.P4, createLedgerRead(11_001, 1, HOLDER, 2)),
                 plantEvents(
                         "worker never reclaims another team's grant",
@@ -215,6 +235,10 @@ class CheckReportTest {
 
     private static Arguments plantEvents(String name, Promise promise, Event... plantedEvents) {
         return argumentSet(name, promise, List.of(plantedEvents));
+    }
+
+    private static Call createFairCall(long startMillis) {
+        return new Call("fair", startMillis, startMillis + 10, Call.SUCCESS, "");
     }
 
     private static Call createSuccess(long startMillis) {

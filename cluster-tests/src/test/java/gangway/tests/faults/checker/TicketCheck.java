@@ -3,13 +3,14 @@ package gangway.tests.faults.checker;
 import static java.util.Comparator.comparingLong;
 
 import gangway.tests.faults.checker.Violation.Promise;
+import gangway.tests.faults.history.Event.FairTicket;
 import gangway.tests.faults.history.Event.Submission;
 import gangway.tests.faults.history.Event.TicketOutcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** P3: an acknowledged ticket keeps its identity and sequence, finishes, and is admitted in its team's order. */
+/** P3: an acknowledged ticket keeps its identity and sequence, finishes, and is admitted in its team's order. Under the fair order it keeps its priority, and the order is that of its user and priority. */
 record TicketCheck(History history, CheckReport report) {
     void checkHistory() {
         Map<String, Submission> submissionsByRequest = new HashMap<>();
@@ -28,7 +29,16 @@ record TicketCheck(History history, CheckReport report) {
                 .sorted(comparingLong(Submission::sequence))
                 .toList());
 
-        Map<String, TicketOutcome> lastAdmittedByTeam = new HashMap<>();
+        Map<Long, FairTicket> fairTickets = new HashMap<>();
+        for (FairTicket ticket : history.listEvents(FairTicket.class)) {
+            fairTickets.put(ticket.ticketId(), ticket);
+            report.incrementCount("FairTicket", ticket.isMoved() ? "moved" : ticket.priority());
+            if (!ticket.allowedPriorities().contains(ticket.priority())) {
+                report.addViolation(Promise.P3, "a ticket has the wrong priority: " + ticket);
+            }
+        }
+
+        Map<List<String>, TicketOutcome> lastAdmittedByQueue = new HashMap<>();
         for (TicketOutcome outcome : history.listEvents(TicketOutcome.class).stream()
                 .sorted(comparingLong(TicketOutcome::sequence))
                 .toList()) {
@@ -39,8 +49,14 @@ record TicketCheck(History history, CheckReport report) {
             if (!hasFinished || outcome.sequence() != submission.sequence()) {
                 reportPair("a ticket was lost or changed", submission, outcome);
             }
-            if (outcome.admissionIndex() >= 0) {
-                TicketOutcome previous = lastAdmittedByTeam.put(outcome.call().team(), outcome);
+            FairTicket fairTicket = fairTickets.get(outcome.ticketId());
+            if (outcome.admissionIndex() >= 0 && (fairTicket == null || !fairTicket.isMoved())) {
+                String team = outcome.call().team();
+                TicketOutcome previous = lastAdmittedByQueue.put(
+                        fairTicket == null
+                                ? List.of(team)
+                                : List.of(team, fairTicket.userName(), fairTicket.priority()),
+                        outcome);
                 if (previous != null && previous.admissionIndex() >= outcome.admissionIndex()) {
                     reportPair("tickets were admitted out of sequence", previous, outcome);
                 }

@@ -65,6 +65,16 @@ public sealed interface Event {
     record TicketOutcome(Call call, long ticketId, long sequence, String state, long admissionIndex)
             implements Request {}
 
+    /**
+     * The queue of a finished ticket in a team with the fair order.
+     *
+     * @param priority what the finished ticket shows
+     * @param allowedPriorities those of the submission and of a change, as far as the replies to the change leave them possible
+     * @param isMoved whether a change was sent, so that the ticket may have joined its queue after later ones had left it
+     */
+    record FairTicket(long ticketId, String userName, String priority, List<String> allowedPriorities, boolean isMoved)
+            implements Event {}
+
     /** A read of the managers' ledger. */
     record LedgerRead(Call call, List<Reservation> reservations) implements Request {}
 

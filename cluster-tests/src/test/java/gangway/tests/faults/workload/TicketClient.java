@@ -18,6 +18,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
@@ -47,13 +48,18 @@ final class TicketClient implements AutoCloseable {
 
     /** Repeats the submission until it is acknowledged or the client's timeout has passed, and returns the last one. */
     Submission submitQuery(String team, String requestId, String sql) throws InterruptedException {
-        String body = JsonMapper.shared().writeValueAsString(Map.of("sql", sql, "request_id", requestId));
+        return submitQuery(team, team, Map.of("sql", sql, "request_id", requestId));
+    }
+
+    /** Like the other overload, for any user of {@code team}. {@code fields} includes a {@code request_id}. */
+    Submission submitQuery(String team, String userName, Map<String, String> fields) throws InterruptedException {
+        String body = JsonMapper.shared().writeValueAsString(fields);
         long deadlineMillis = computeDeadlineMillis();
         while (true) {
-            Response response = sendRequest(team, "POST", "", body);
+            Response response = sendRequest(team, userName, "POST", "", body);
             Submission submission = new Submission(
                     response.call(),
-                    requestId,
+                    fields.get("request_id"),
                     response.body().path("ticket_id").asLong(0),
                     response.body().path("sequence").asLong(0));
             history.appendEvent(submission);
@@ -66,10 +72,15 @@ final class TicketClient implements AutoCloseable {
 
     /** Polls an acknowledged ticket until it has finished, is missing, or the client's timeout has passed. */
     TicketOutcome awaitOutcome(Submission submission) throws InterruptedException {
+        return awaitOutcome(submission, _ -> {});
+    }
+
+    /** Like the other overload, and passes the ticket's last JSON to {@code onOutcome}. */
+    TicketOutcome awaitOutcome(Submission submission, Consumer<JsonNode> onOutcome) throws InterruptedException {
         String team = submission.call().team();
         long deadlineMillis = computeDeadlineMillis();
         while (true) {
-            Response response = sendRequest(team, "GET", "/" + submission.ticketId(), "");
+            Response response = sendRequest(team, team, "GET", "/" + submission.ticketId(), "");
             JsonNode ticket = response.body();
             String state =
                     response.status() == 404 ? "missing" : ticket.path("state").asString("unknown");
@@ -90,6 +101,7 @@ final class TicketClient implements AutoCloseable {
                                 ? ticket.get("admission_index").asLong()
                                 : -1);
                 history.appendEvent(outcome);
+                onOutcome.accept(ticket);
                 return outcome;
             }
             Thread.sleep(POLL_INTERVAL);
@@ -97,7 +109,17 @@ final class TicketClient implements AutoCloseable {
     }
 
     Response fetchResult(Submission submission) throws InterruptedException {
-        return sendRequest(submission.call().team(), "GET", "/" + submission.ticketId() + "/result", "");
+        String team = submission.call().team();
+        return sendRequest(team, team, "GET", "/" + submission.ticketId() + "/result", "");
+    }
+
+    Response changePriority(Submission submission, String userName, String priority) throws InterruptedException {
+        return sendRequest(
+                submission.call().team(),
+                userName,
+                "PATCH",
+                "/" + submission.ticketId(),
+                JsonMapper.shared().writeValueAsString(Map.of("priority", priority)));
     }
 
     private static long computeDeadlineMillis() {
@@ -105,10 +127,10 @@ final class TicketClient implements AutoCloseable {
     }
 
     /** Sends an idempotent request, and sends it again whenever a coordinator takes longer than the resend interval. */
-    private HttpResponse<String> sendUntilAnswered(String team, String method, String path, String body)
+    private HttpResponse<String> sendUntilAnswered(String userName, String method, String path, String body)
             throws IOException, InterruptedException {
         String scheme = endpoints.credentialsDirectory() == null ? "http" : "https";
-        byte[] login = (team + ":" + endpoints.readPassword()).getBytes(UTF_8);
+        byte[] login = (userName + ":" + endpoints.readPassword()).getBytes(UTF_8);
         long deadlineMillis = computeDeadlineMillis();
         while (true) {
             ClusterEndpoints.Coordinator coordinator = endpoints.coordinators().get(endpoints.drawCoordinatorIndex());
@@ -128,10 +150,11 @@ final class TicketClient implements AutoCloseable {
         }
     }
 
-    private Response sendRequest(String team, String method, String path, String body) throws InterruptedException {
+    private Response sendRequest(String team, String userName, String method, String path, String body)
+            throws InterruptedException {
         long startMillis = System.currentTimeMillis();
         try {
-            HttpResponse<String> response = sendUntilAnswered(team, method, path, body);
+            HttpResponse<String> response = sendUntilAnswered(userName, method, path, body);
             JsonNode json = JsonMapper.shared().readTree(response.body());
             int status = response.statusCode();
             String sqlState =

@@ -208,6 +208,10 @@ public final class Workload implements AutoCloseable {
             clients.add(new Client("reader", coordinator, 300, writes::readCounters));
             clients.add(new Client("admin", coordinator, ledgerDelayMillis, reads::readLedger));
         }
+        FairClients fairClients = new FairClients(history, tickets);
+        for (String userName : FairClients.USER_NAMES) {
+            clients.add(new Client(FairClients.TEAM, anyCoordinator, 100, _ -> fairClients.runTicketBurst(userName)));
+        }
         for (List<TraceQuery> queries :
                 trace.stream().collect(groupingBy(TraceQuery::client)).values()) {
             Iterator<TraceQuery> cycle = Iterators.cycle(queries);
@@ -233,6 +237,9 @@ public final class Workload implements AutoCloseable {
                         "GRANT ALL ON ALL TABLES IN SCHEMA public TO " + team)) {
                     SqlSession.executeUpdate(connection, sql);
                 }
+            }
+            for (String sql : FairClients.listSetupStatements(endpoints.readPassword())) {
+                SqlSession.executeUpdate(connection, sql);
             }
         }
     }
