@@ -75,6 +75,12 @@ final class ForecastTest {
         cluster.advanceTime(1_000);
 
         assertThat(readForecast(ticketIds.getLast()).waitMillis()).isCloseTo(19_000, withinPercentage(20));
+
+        ticketIds.subList(5, 16).forEach(coordinator::releaseTicket);
+        cluster.advanceTime(30_000);
+        assertThat(readForecast(submitTicket("finance", "ana", 0)).runMillis())
+                .as("after an idle period")
+                .isOne();
     }
 
     @Test

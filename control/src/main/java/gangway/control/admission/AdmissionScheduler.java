@@ -185,8 +185,9 @@ public final class AdmissionScheduler {
         if (express != null) {
             return express;
         }
-        AdmissionRequest overtaker =
-                head.team.isRestricted(head) && !isAged ? Backfill.findOvertaker(head, ledger) : null;
+        boolean prefersOvertaker = head.team.isRestricted(head) && !isAged;
+        AdmissionRequest overtaker = prefersOvertaker ? Backfill.findOvertaker(head, ledger) : null;
+        ResourceVector headVector = head.vector;
         if (overtaker != null
                 && !head.team.isRestricted(overtaker)
                 && (fairQueue == null || !head.priority.precedes(overtaker.priority))) {
@@ -202,7 +203,10 @@ public final class AdmissionScheduler {
                 otherHeads.removeIf(other -> !other.team.allowsOvertaking() && isBlocked(other));
             }
         }
-        return head.team.allowsOvertaking() ? Backfill.findOvertaker(head, ledger) : null;
+        // An earmark only takes threads away, so a search that has failed can succeed only beside a smaller head.
+        boolean hasSearchFailed =
+                prefersOvertaker && overtaker == null && head.requireVector().equals(headVector);
+        return head.team.allowsOvertaking() && !hasSearchFailed ? Backfill.findOvertaker(head, ledger) : null;
     }
 
     /** Returns whether a head was admitted, so that its team has a new one. */

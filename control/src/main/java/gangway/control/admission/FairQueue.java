@@ -2,10 +2,10 @@ package gangway.control.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import gangway.control.ticket.Priority;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -47,8 +47,10 @@ public final class FairQueue {
     private int bypassCount;
     private long lastTurn;
 
-    /** Cache: the first requests of the first two {@link #waitingQueues}, which every pass reads. */
-    private @Nullable List<AdmissionRequest> leadingRequests;
+    /** Cache: the argument of the latest {@link #findSuccessor}, which every pass calls, or null after a change. */
+    private @Nullable AdmissionRequest predecessor;
+
+    private @Nullable AdmissionRequest successor;
 
     /** Cache: the result of {@link #listShortCandidates}. */
     private @Nullable List<AdmissionRequest> shortCandidates;
@@ -58,7 +60,12 @@ public final class FairQueue {
     }
 
     void addRequest(AdmissionRequest request) {
-        updateQueue(request, queue -> queue.requests.add(request));
+        UserQueue queue = findOrCreateQueue(request);
+        if (queue.requests.isEmpty()) {
+            waitingQueues.add(queue);
+        }
+        queue.requests.add(request);
+        predecessor = null;
         if (pinnedHead != null && !pinnedHead.equals(team.findOldestRequest())) {
             // The head may have been the oldest ticket until this retry, which it now bypasses.
             bypassCount = Math.max(bypassCount, 1);
@@ -71,10 +78,14 @@ public final class FairQueue {
     }
 
     void removeRequest(AdmissionRequest request) {
-        updateQueue(request, queue -> {
-            queue.requests.remove(request);
-            queue.shortRequests.remove(request);
-        });
+        UserQueue queue = getQueue(request);
+        predecessor = null;
+        removeShortRequest(queue, request);
+        queue.requests.remove(request);
+        if (queue.requests.isEmpty()) {
+            waitingQueues.remove(queue);
+            removeIfIdle(queue);
+        }
         if (request.equals(pinnedHead)) {
             pinnedHead = null;
         }
@@ -92,25 +103,35 @@ public final class FairQueue {
 
     /** Follows a change of a queued request's demand. */
     void updateShortRequests(AdmissionRequest request) {
-        shortCandidates = null;
         UserQueue queue = getQueue(request);
-        if (request.demand != null && !request.isLong) {
-            queue.shortRequests.add(request);
-            queuesWithShortRequests.add(queue);
-        } else if (queue.shortRequests.remove(request) && queue.shortRequests.isEmpty()) {
-            queuesWithShortRequests.remove(queue);
+        if (request.demand == null || request.isLong) {
+            removeShortRequest(queue, request);
+        } else if (queue.shortRequests.add(request)) {
+            shortCandidates = null;
+            if (queue.shortRequests.size() == 1) {
+                queuesWithShortRequests.add(queue);
+            }
+        }
+    }
+
+    private void removeShortRequest(UserQueue queue, AdmissionRequest request) {
+        if (queue.shortRequests.remove(request)) {
+            shortCandidates = null;
+            if (queue.shortRequests.isEmpty()) {
+                queuesWithShortRequests.remove(queue);
+            }
         }
     }
 
     void addGrant(AdmissionRequest request) {
-        updateQueue(request, queue -> {
+        reorderQueue(findOrCreateQueue(request), queue -> {
             countGrant(queue, request, 1);
             queue.turn = ++lastTurn;
         });
     }
 
     void removeGrant(AdmissionRequest request) {
-        updateQueue(request, queue -> countGrant(queue, request, -1));
+        reorderQueue(getQueue(request), queue -> countGrant(queue, request, -1));
     }
 
     @Nullable
@@ -133,14 +154,13 @@ public final class FairQueue {
     /** Returns the first ticket of the first queue other than that of {@code head}, or null. */
     @Nullable
     AdmissionRequest findSuccessor(AdmissionRequest head) {
-        if (leadingRequests == null) {
-            leadingRequests = waitingQueues.stream()
-                    .limit(2)
-                    .map(queue -> queue.requests.first())
-                    .toList();
+        if (!head.equals(predecessor)) {
+            predecessor = head;
+            UserQueue first = waitingQueues.first();
+            UserQueue next = first.requests.first().equals(head) ? waitingQueues.higher(first) : first;
+            successor = next == null ? null : next.requests.first();
         }
-        int index = leadingRequests.getFirst().equals(head) ? 1 : 0;
-        return index < leadingRequests.size() ? leadingRequests.get(index) : null;
+        return successor;
     }
 
     boolean hasRequests(QueueName name) {
@@ -160,10 +180,15 @@ public final class FairQueue {
     /** Returns the first short requests, by the order of their queues. */
     List<AdmissionRequest> listShortCandidates() {
         if (shortCandidates == null) {
-            shortCandidates = FluentIterable.from(queuesWithShortRequests)
-                    .transformAndConcat(queue -> queue.shortRequests)
-                    .limit(MAX_SHORT_CANDIDATE_COUNT)
-                    .toList();
+            shortCandidates = new ArrayList<>(MAX_SHORT_CANDIDATE_COUNT);
+            for (UserQueue queue : queuesWithShortRequests) {
+                for (AdmissionRequest request : queue.shortRequests) {
+                    shortCandidates.add(request);
+                    if (shortCandidates.size() == MAX_SHORT_CANDIDATE_COUNT) {
+                        return shortCandidates;
+                    }
+                }
+            }
         }
         return shortCandidates;
     }
@@ -230,7 +255,7 @@ public final class FairQueue {
 
     /** Completes a queue to which the snapshot's requests and grants have been added. */
     void restoreSnapshot(Snapshot snapshot) {
-        snapshot.queues().forEach(name -> updateQueue(name, queue -> queue.turn = ++lastTurn));
+        snapshot.queues().forEach(name -> reorderQueue(findOrCreateQueue(name), queue -> queue.turn = ++lastTurn));
         pinnedHead = team.requestsBySequence.get(snapshot.pinnedSequence());
         bypassCount = snapshot.bypassCount();
     }
@@ -245,25 +270,35 @@ public final class FairQueue {
         return requireNonNull(request.userQueue);
     }
 
-    private void updateQueue(AdmissionRequest request, Consumer<UserQueue> update) {
-        request.userQueue = updateQueue(new QueueName(request.userName, request.priority), update);
+    private UserQueue findOrCreateQueue(AdmissionRequest request) {
+        request.userQueue = findOrCreateQueue(new QueueName(request.userName, request.priority));
+        return request.userQueue;
     }
 
-    private UserQueue updateQueue(QueueName name, Consumer<UserQueue> update) {
-        UserQueue queue = queuesByName.computeIfAbsent(name, _ -> new UserQueue(name, ++lastTurn));
-        leadingRequests = null;
-        shortCandidates = null;
-        waitingQueues.remove(queue);
-        queuesWithShortRequests.remove(queue);
+    private UserQueue findOrCreateQueue(QueueName name) {
+        return queuesByName.computeIfAbsent(name, _ -> new UserQueue(name, ++lastTurn));
+    }
+
+    /** Applies {@code update}, which may change the keys of {@link UserQueue#SERVICE_ORDER} but not the requests. */
+    private void reorderQueue(UserQueue queue, Consumer<UserQueue> update) {
+        boolean isWaiting = !queue.requests.isEmpty() && waitingQueues.remove(queue);
+        boolean hasShortRequests = !queue.shortRequests.isEmpty() && queuesWithShortRequests.remove(queue);
         update.accept(queue);
-        if (!queue.shortRequests.isEmpty()) {
-            queuesWithShortRequests.add(queue);
-        }
-        if (!queue.requests.isEmpty()) {
+        if (isWaiting) {
             waitingQueues.add(queue);
-        } else if (queue.grantCount == 0) {
-            queuesByName.remove(name);
+            predecessor = null;
+        } else {
+            removeIfIdle(queue);
         }
-        return queue;
+        if (hasShortRequests) {
+            queuesWithShortRequests.add(queue);
+            shortCandidates = null;
+        }
+    }
+
+    private void removeIfIdle(UserQueue queue) {
+        if (queue.grantCount == 0) {
+            queuesByName.remove(queue.name);
+        }
     }
 }

@@ -5,11 +5,12 @@ package gangway.control.admission;
  * wrong estimates, slow machines, and queries that wait for a disk, a client or {@code pg_sleep}. It is not replicated.
  */
 final class TeamPace {
-    /** An observation is forgotten once both this time has passed and {@link #WINDOW_RELEASE_COUNT} grants have ended. */
+    /** An observation is forgotten once both this time has passed and {@link #WINDOW_RELEASE_COUNT} grants have ended, or the team is idle. */
     private static final double WINDOW_MILLIS = 3_000;
 
     private static final double WINDOW_RELEASE_COUNT = 8;
     private static final double MAX_SPEED = 4;
+    private static final double MIN_MODELED_NANOS = 1e6;
 
     private double modeledNanos;
     private double finishedNanos;
@@ -24,11 +25,16 @@ final class TeamPace {
 
     /** Ends an interval in which the model gave the team {@code serviceNanos}, which is 0 if it held no grant. */
     void observeInterval(long intervalMillis, double serviceNanos) {
-        if (serviceNanos > 0) {
-            double decayFactor =
-                    Math.exp(-Math.min(intervalMillis / WINDOW_MILLIS, unobservedReleaseCount / WINDOW_RELEASE_COUNT));
-            modeledNanos = decayFactor * modeledNanos + serviceNanos;
-            finishedNanos = decayFactor * finishedNanos + unobservedNanos;
+        double windowCount = (double) intervalMillis / WINDOW_MILLIS;
+        double decayFactor = Math.exp(
+                serviceNanos > 0
+                        ? -Math.min(windowCount, unobservedReleaseCount / WINDOW_RELEASE_COUNT)
+                        : -windowCount);
+        modeledNanos = decayFactor * modeledNanos + serviceNanos;
+        finishedNanos = decayFactor * finishedNanos + unobservedNanos;
+        if (modeledNanos < MIN_MODELED_NANOS) {
+            modeledNanos = 0;
+            finishedNanos = 0;
         }
         millisSinceRelease = serviceNanos > 0 && unobservedReleaseCount == 0 ? millisSinceRelease + intervalMillis : 0;
         unobservedNanos = 0;

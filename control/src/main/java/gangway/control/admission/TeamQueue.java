@@ -17,12 +17,14 @@ final class TeamQueue {
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
+    private static final Comparator<AdmissionRequest> COST_ORDER = (left, right) -> left.isLong != right.isLong
+            ? Boolean.compare(left.isLong, right.isLong)
+            : Long.compare(left.sequence, right.sequence);
+
     final NavigableMap<Long, AdmissionRequest> requestsBySequence = new TreeMap<>();
 
     /** The queued requests that have a demand: short ones first. */
-    final NavigableSet<AdmissionRequest> requestsByCost =
-            new TreeSet<>(Comparator.<AdmissionRequest, Boolean>comparing(request -> request.isLong)
-                    .thenComparingLong(AdmissionRequest::getSequence));
+    final NavigableSet<AdmissionRequest> requestsByCost = new TreeSet<>(COST_ORDER);
 
     final ThreadCounts reservedThreads = new ThreadCounts();
 
@@ -50,6 +52,9 @@ final class TeamQueue {
     long queuedShortWorkNanos;
     long grantedWorkNanos;
     final TeamPace pace = new TeamPace();
+
+    /** Cache: the first of {@link #requestsByCost}. */
+    private @Nullable AdmissionRequest cheapestRequest;
 
     Team definition;
     long lastSequence;
@@ -151,6 +156,9 @@ final class TeamQueue {
     void indexByCost(AdmissionRequest request) {
         if (request.isQueued && request.demand != null && requestsByCost.add(request)) {
             addQueuedWork(request, request.workNanos);
+            if (cheapestRequest == null || COST_ORDER.compare(request, cheapestRequest) < 0) {
+                cheapestRequest = request;
+            }
         }
         if (request.isQueued && fairQueue != null) {
             fairQueue.updateShortRequests(request);
@@ -160,6 +168,9 @@ final class TeamQueue {
     void removeFromCostIndex(AdmissionRequest request) {
         if (requestsByCost.remove(request)) {
             addQueuedWork(request, -request.workNanos);
+            if (request.equals(cheapestRequest)) {
+                cheapestRequest = requestsByCost.isEmpty() ? null : requestsByCost.first();
+            }
         }
     }
 
@@ -184,7 +195,7 @@ final class TeamQueue {
 
     @Nullable
     AdmissionRequest findFirstShortRequest() {
-        return requestsByCost.isEmpty() || requestsByCost.first().isLong ? null : requestsByCost.first();
+        return cheapestRequest == null || cheapestRequest.isLong ? null : cheapestRequest;
     }
 
     void addRequest(AdmissionRequest request) {

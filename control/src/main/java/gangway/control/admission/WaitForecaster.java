@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WaitForecaster {
     /** Clients follow a query with another, so a team is taken to compete for this multiple of its backlog. */
-    private static final double BACKLOG_FACTOR = 2;
+    private static final double BACKLOG_FACTOR = 1.25;
 
     /** The workers run a team's long queries one after another, so only this many are taken to be partly done. */
     private static final int MAX_STARTED_COUNT = 4;

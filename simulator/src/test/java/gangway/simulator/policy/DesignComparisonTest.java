@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DesignComparisonTest {
@@ -35,6 +36,18 @@ final class DesignComparisonTest {
         assertThat(runTrace(trace, Design.GANGWAY_FIFO).fullWidthCount()).isPositive();
         assertThat(runTrace(trace, Design.GANGWAY_BACKFILL).fullWidthCount()).isPositive();
         assertThat(runTrace(trace, Design.GANGWAY_FAIR).fullWidthCount()).isPositive();
+    }
+
+    @ParameterizedTest(name = "design={0}")
+    @EnumSource(names = {"GANGWAY_FIFO", "GANGWAY_BACKFILL", "GANGWAY_FAIR"})
+    void keepsFullWidthWaitWhenAFloodLastsTwiceAsLong(Design design) {
+        Trace trace = Trace.createOtherTeamsFlood();
+        long waitMillis =
+                TraceRunner.runTrace(trace, design, 1, DURATION_MILLIS).maxFullWidthWaitMillis();
+
+        // The maximum of more samples is slightly greater. The wait of a starved query would double.
+        assertThat(TraceRunner.runTrace(trace, design, 1, 2 * DURATION_MILLIS).maxFullWidthWaitMillis())
+                .isLessThan(waitMillis * 3 / 2);
     }
 
     @Test
