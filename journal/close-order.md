@@ -1,0 +1,61 @@
+# Find the best p99 that an order can give the close, and the price of narrow queries' waits
+
+## Problem and evidence
+
+The full close took 9.5 s with a p99 of 6.1 s. Narrow queries' p99 was 41 to 51% of the time to finish. [More threads](short-queries.md#third-round) had lowered that, but raised the
+overall p99 by a fifth, for no known reason.
+
+## The best that any order can give
+
+An ideal machine ran the 6,000 measured CPU times of one close (seed 90407), scaled to 8.6 s: one pooled CPU, no thread limits, exact sizes, and 30 ms from an answer to the client's next query. The 60 largest queries, which the p99
+omits, are 36% of the work. In a colder close they were 29%, which gave the figures in parentheses. These are the best orders that we found, not proven minima.
+
+| Order | p99 (% of the time) | Narrow p99 (%) |
+|---|---|---|
+| One FIFO queue, as in front of DuckDB | 55 (53) | 55 |
+| Shortest first | 54 (59) | 0 |
+| Short ones first, then FIFO | 71 (70) | 0 |
+| FIFO, and exactly the 60 largest last | **32** (36) | 32 |
+| Short ones first, then FIFO, and the 60 largest last | 39 (46) | 0 |
+| **Equal shares of teams**, and FIFO with the 60 largest last in each | 43 (49) | 43 |
+| **Equal shares**, and short ones first, then FIFO, and the 60 largest last in each | 51 (57) | 23 |
+
+P7 divides the CPU by weight, and four teams have two thirds of the work. With short waits for narrow queries, the best p99 is therefore about 51 to 57% of the time, and it needs to know which 1% of the queries
+to give up. A quarter of DuckDB's p99 is 3.1 to 4.2 s, or 33 to 45% of a close of 9.5 s. **No order that keeps the shares and the narrow goal reaches that; the close itself must fall to about 6 to 7.5 s.**
+
+Each client sends its second query when its first is answered. A long second query ends at about the same time whenever it was sent, so each second that a narrow query saves is added to the latency of
+its successor. Holding every answer for 2.7 s gives the ideal machine a p99 of 28%, and a close that is 12% longer. That games the measure, and was not built.
+
+## A model with the real schedulers
+
+A discrete simulation ran `AdmissionScheduler` and four `RunQueue`s of eight cores on the same CPU times, with 15 to 50 ms per message and no stages. It reproduced the p99 with 256 and 1,784
+threads, 65% and 71%. Cells are means of six permutations of the trace, with 50 ms and 256 threads, in seconds of a close of 9.6 to 10.1 s.
+
+| Model | p99 | Narrow p99 | Median team's p99 |
+|---|---|---|---|
+| Before | 5.79 | 2.92 | 4.00 |
+| Loans to long queries for 1 s instead of 3 s | 5.71 | 2.60 | 2.56 |
+| **And a deadline of 10 times the size instead of 40** | 5.41 | 2.70 | 2.55 |
+| No loans to long queries, with that deadline | 5.36 | 2.63 | 1.62 |
+| That, and other loans go to the earliest deadline of any team | 5.39 | 2.15 | 3.15 |
+
+The last row lengthened the close by 5%. Without loans to long queries, the narrow p99 rose from 1.1 to 3.1 s where the teams' limits bind. Deadlines that grow faster or slower than the size, quanta of 50 or 1,000 ms,
+and an order by size among short queries gained nothing.
+
+## Measurements
+
+The full close at scale 1 with seed 51877, on four workers and a quiet 32-core machine. Three clusters each ran two closes to warm up, and then the rows in order, switched while running. Every answer was right.
+
+| Option | Threads | Time (s) | p99 (s) | Narrow p99 (% of the time) | Median team's p99 (s) |
+|---|---|---|---|---|---|
+| Before | 256 | 9.9 / 9.1 / 8.8 | 6.8 / 6.2 / 5.8 | 35 / 31 / 32 | 5.2 / 4.8 / 4.9 |
+| [Learned CPU times](learned-cpu-times.md) | 256 | 10.0 / 8.8 / 8.0 | 6.7 / 5.9 / 5.4 | 33 / 33 / 32 | 5.2 / 4.7 / 4.5 |
+| And loans to long queries for 1 s | 256 | 10.0 / 8.7 / 7.7 | 6.5 / 5.7 / 5.0 | 33 / 31 / 34 | 3.9 / 3.3 / 3.5 |
+| **And a deadline of 10 times the size** | 256 | 9.6 / 8.7 / 8.1 | 5.8 / 5.3 / 4.9 | 35 / 36 / 32 | 3.8 / 3.5 / 3.6 |
+| The same | 768 | 9.4 / 9.1 / 8.3 | 6.4 / 6.0 / 5.6 | 22 / 21 / 27 | 3.7 / 3.6 / 3.6 |
+| The same | 1,784 | 9.6 / 9.5 / 9.0 | 6.6 / 6.5 / 6.2 | 31 / 24 / 24 | 4.1 / 4.1 / 3.9 |
+| With loans for 0.3 s | 1,784 | 9.2 / 9.4 / 8.7 | 6.5 / 6.4 / 6.0 | 32 / 33 / 40 | 3.6 / 3.7 / 3.3 |
+| `fair`, before | 256 | 8.2 / 8.3 / 7.9 | 5.8 / 5.7 / 5.6 | 8.1 / 7.0 / 7.9 | 2.9 / 2.6 / 2.6 |
+| `fair`, with all three | 1,784 | 9.0 / 9.3 / 8.4 | 6.3 / 6.5 / 5.8 | 12 / 12 / 12 | 3.2 / 3.4 / 3.1 |
+
+The p99 fell from 67 or 68% of the time to 60 or 61%, and the median team's by a quarter. The median giant query took 5.6 / 5.0 / 4.8 s, against 5.7 / 5.1 / 4.7 s before.
