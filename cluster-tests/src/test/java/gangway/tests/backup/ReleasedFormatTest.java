@@ -1,9 +1,13 @@
 package gangway.tests.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
 import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -45,6 +49,7 @@ class ReleasedFormatTest {
                     .requireSuccess();
             cluster.startCluster();
             SampleDatabase.assertComplete(cluster);
+            assertHistoryStartsAtTheUpgrade(cluster);
         }
     }
 
@@ -62,6 +67,25 @@ class ReleasedFormatTest {
             new ReleaseArchive(System.getProperty("gangway.release") + ".tar.gz")
                     .writeMembers(cluster, List.of("backup", "manager-0", "worker-0"));
         }
+    }
+
+    /** Compaction moves rows without timestamps to the history. */
+    private static void assertHistoryStartsAtTheUpgrade(TestCluster cluster) throws SQLException {
+        String table = cluster.queryRows(
+                        "SELECT quote_ident(schema_name) || '.' || quote_ident(table_name) FROM gangway.shards ORDER BY row_count DESC LIMIT 1")
+                .getFirst();
+        List<String> rows = cluster.queryRows("TABLE " + table);
+        String sql = "SELECT * FROM %s FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'"
+                .formatted(table, cluster.queryRows("SELECT now()::text").getFirst());
+        cluster.executeSql("DELETE FROM " + table);
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(cluster.queryRows("SELECT max(history_bytes) > 0 FROM gangway.table_history"))
+                        .containsExactly("t"));
+
+        assertThat(cluster.queryRows(sql)).isNotEmpty().containsExactlyInAnyOrderElementsOf(rows);
+        assertThatExceptionOfType(SQLException.class)
+                .isThrownBy(() -> cluster.queryRows(sql + " - INTERVAL '1 hour'"))
+                .returns("72000", SQLException::getSQLState);
     }
 
     private static TestCluster startCluster() throws IOException {

@@ -192,7 +192,10 @@ record HistoryEditor(CatalogDraft draft) {
         for (long tableId : snapshot.tableIds()) {
             TableHistory history = draft.history.tables.get(tableId);
             if (history != null && history.lastDeletionMicros() > snapshot.timeMicros()) {
-                editTable(tableId, _ -> draft.recordTableChange(tableId, /* removesFiles= */ false));
+                editTable(tableId, table -> {
+                    table.losesTimes = true;
+                    draft.recordTableChange(tableId, /* removesFiles= */ false);
+                });
             }
         }
     }

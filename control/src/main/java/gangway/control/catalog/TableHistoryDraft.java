@@ -29,7 +29,11 @@ final class TableHistoryDraft {
     /** Whether a compaction has removed deleted rows, for which no {@link CatalogChange.AppendHistory} has accounted yet. */
     boolean discardsRows;
 
+    /** Whether the horizon has risen or a snapshot has been dropped. */
+    boolean losesTimes;
+
     private Map<Integer, Integer> originalColumnIds;
+    private long heldByteCount;
 
     TableHistoryDraft(long tableId, TableHistory history) {
         this.tableId = tableId;
@@ -40,10 +44,12 @@ final class TableHistoryDraft {
         lastDeletionMicros = history.lastDeletionMicros();
         lastAlterMicros = history.lastAlterMicros();
         drop = history.drop();
+        heldByteCount = history.heldByteCount();
         originalColumnIds = history.originalColumnIds();
     }
 
     void raiseHorizon(long timeMicros) {
+        losesTimes |= timeMicros > horizonMicros;
         horizonMicros = Math.max(horizonMicros, timeMicros);
     }
 
@@ -62,11 +68,8 @@ final class TableHistoryDraft {
         if (epochs.size() > MAX_EPOCH_COUNT) {
             raiseHorizon(epochs.get(epochs.size() - MAX_EPOCH_COUNT - 1).endMicros());
         }
-        long heldByteCount = 0;
-        if (changesFiles
-                || epochs.size() > 1
-                || drop != null
-                || epochs.getLast().getByteCount() > 0) {
+        if (changesFiles || losesTimes) {
+            heldByteCount = 0;
             RetainedTimes times = CatalogHistory.listRetainedTimes(snapshots, tableId, horizonMicros);
             changesFiles |= epochs.removeIf(
                     epoch -> epoch.table() != null && !times.overlapsRange(epoch.startMicros(), epoch.endMicros()));

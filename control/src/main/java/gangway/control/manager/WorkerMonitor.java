@@ -42,12 +42,14 @@ final class WorkerMonitor {
     private final RepairScheduler repairs;
     private final RecoveredFiles recoveredFiles;
     private final RetentionMonitor retention;
+    private final ExpiryScheduler expiry;
 
     WorkerMonitor(ManagerContext context, Executor backgroundExecutor) {
         this.context = context;
         repairs = new RepairScheduler(context, backgroundExecutor);
         recoveredFiles = new RecoveredFiles(context);
         retention = new RetentionMonitor(context);
+        expiry = new ExpiryScheduler(context, backgroundExecutor);
     }
 
     void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
@@ -100,7 +102,7 @@ final class WorkerMonitor {
     void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
         Worker worker = context.state.findWorker(shortage.workerName());
         if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
-            retention.onSpaceShortage(timeMillis);
+            expiry.onSpaceShortage(timeMillis);
         }
     }
 
@@ -120,6 +122,7 @@ final class WorkerMonitor {
                 worker -> "no heartbeat for " + (timeMillis - heardAtMillis.get(worker.index())) + " ms");
         proposeChanges(repairs.pollRepairs(() -> findFailures(timeMillis), timeMillis));
         proposeChanges(retention.pollReleases(timeMillis));
+        proposeChanges(expiry.pollExpiry(timeMillis));
     }
 
     private @Nullable String findRefusal(ManagerMessage.Heartbeat heartbeat, @Nullable Worker registration) {

@@ -2,6 +2,7 @@ package gangway.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -164,7 +165,14 @@ final class SimulatedCoordinator extends SimulatedNode {
     void commitChanges(List<CatalogChange> changes, List<Long> writeIds, Consumer<@Nullable SqlError> listener) {
         long requestId = allocateRequestId();
         commitListenersByRequestId.put(requestId, listener);
-        performEffects(getController().commitTransaction(requestId, changes, writeIds));
+        // A layout change is the only way in which the simulated table ends an epoch of its history.
+        List<CatalogChange> timedChanges = simulation.scenario.changesLayout()
+                ? ImmutableList.<CatalogChange>builder()
+                        .add(new CatalogChange.ProposeCommitTime(readClockMillis() * 1000, 0))
+                        .addAll(changes)
+                        .build()
+                : changes;
+        performEffects(getController().commitTransaction(requestId, timedChanges, writeIds));
     }
 
     @Override

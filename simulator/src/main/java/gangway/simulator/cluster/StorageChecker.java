@@ -7,10 +7,13 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Epoch;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.Worker;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.Ticket;
@@ -79,6 +82,11 @@ final class StorageChecker {
 
     /** Checks that some disk still has each committed file. */
     void checkFilesExist() {
+        for (FileId file : listHistoryFiles()) {
+            if (simulation.workers.stream().noneMatch(worker -> worker.files.contains(file))) {
+                throw new PromiseViolation("P6", "no worker has the history file " + file);
+            }
+        }
         List<Shard> shards = simulation.getCatalog().listShards(QueryModel.TABLE_ID);
         for (int shard = 0; shard < shards.size(); shard++) {
             for (Segment segment : shards.get(shard).segments()) {
@@ -194,6 +202,21 @@ final class StorageChecker {
                     "the shards have %s rows, but %s were committed"
                             .formatted(Arrays.toString(rowCounts), Arrays.toString(expectedRowCounts)));
         }
+    }
+
+    private List<FileId> listHistoryFiles() {
+        List<FileId> files = new ArrayList<>();
+        for (TableHistory history : simulation.getCatalog().history().tables().values()) {
+            for (Epoch epoch : history.epochs()) {
+                Table table = epoch.table();
+                for (int shard = 0; table != null && shard < table.definition().getShardCount(); shard++) {
+                    for (long writeId : table.writes().getWriteIds(shard)) {
+                        files.add(new FileId(table.getId(), shard, writeId));
+                    }
+                }
+            }
+        }
+        return files;
     }
 
     private static long countRacks(Stream<Worker> workers) {

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 
 /** The clients and the administrator: queries, repeated requests, lookups, cancels, erasures and changes of priorities, teams and workers. */
 final class Workload {
+    private static final long HISTORY_RETENTION_MILLIS = 20_000;
+
     static final int MAX_SHARD_COUNT = 4;
     private static final List<String> USER_NAMES = List.of("ana", "ben");
     private static final List<QueueOrder> QUEUE_ORDERS =
@@ -51,6 +53,7 @@ final class Workload {
                     List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
                     new Distribution.Hashed(List.of(0), loop.random.nextInt(1, MAX_SHARD_COUNT + 1)));
             changes.add(simulation.getCatalog().planTableCreation(table, teams.getFirst()));
+            changes.add(new CatalogChange.SetHistoryRetention(table.id(), HISTORY_RETENTION_MILLIS));
         }
         return changes;
     }

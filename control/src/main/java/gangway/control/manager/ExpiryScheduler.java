@@ -1,0 +1,89 @@
+package gangway.control.manager;
+
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CommitClock;
+import gangway.control.catalog.HistoryExpiry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link HistoryExpiry} in the background, because it visits the history of every table. */
+final class ExpiryScheduler {
+    private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+    /** The workers need about this long to delete the files that a round has freed, and to notice the space. */
+    private static final long SHORTAGE_INTERVAL_MILLIS = 3_000;
+
+    private record Round(long term, List<String> warnings, CompletableFuture<List<CatalogChange>> changes) {}
+
+    private final ManagerContext context;
+    private final Executor executor;
+    private @Nullable Round runningRound;
+    private long nextRoundAtMillis = Long.MIN_VALUE;
+    private long nextShortageAtMillis = Long.MIN_VALUE;
+    private boolean isShortOfSpace;
+
+    /** The latest clock of the catalog, and a local time that is not before its commit. */
+    private @Nullable CommitClock observedClock;
+
+    private long observedAtMillis;
+
+    ExpiryScheduler(ManagerContext context, Executor executor) {
+        this.context = context;
+        this.executor = executor;
+    }
+
+    void onSpaceShortage(long timeMillis) {
+        isShortOfSpace |= timeMillis >= nextShortageAtMillis;
+    }
+
+    /** Returns the changes that the leader proposes now. */
+    List<CatalogChange> pollExpiry(long timeMillis) {
+        if (runningRound == null && timeMillis >= nextRoundAtMillis) {
+            nextRoundAtMillis = timeMillis + CHECK_INTERVAL_MILLIS;
+            startRound(timeMillis);
+        }
+        Round round = runningRound;
+        if (round == null || !round.changes().isDone()) {
+            return List.of();
+        }
+        runningRound = null;
+        if (round.term() != context.leaderTerm) {
+            return List.of();
+        }
+        round.warnings().forEach(context.warnings);
+        return round.changes().join();
+    }
+
+    private void startRound(long timeMillis) {
+        Catalog catalog = context.state.getCatalog();
+        boolean freesSpace = isShortOfSpace;
+        if (isShortOfSpace) {
+            isShortOfSpace = false;
+            nextShortageAtMillis = timeMillis + SHORTAGE_INTERVAL_MILLIS;
+        }
+        if (!catalog.history().tables().isEmpty()) {
+            long nowMicros = estimateNowMicros(catalog.history().clock(), timeMillis);
+            List<String> warnings = new ArrayList<>();
+            runningRound = new Round(
+                    context.leaderTerm,
+                    warnings,
+                    CompletableFuture.supplyAsync(
+                            () -> new HistoryExpiry(catalog, warnings::add).planExpiry(nowMicros, freesSpace),
+                            executor));
+        }
+    }
+
+    /** Uses only monotonic clocks, so that a step of the leader's wall clock removes no history. */
+    private long estimateNowMicros(CommitClock clock, long timeMillis) {
+        if (!clock.equals(observedClock)) {
+            observedClock = clock;
+            observedAtMillis = timeMillis;
+        }
+        return clock.extrapolateMicros(Math.max(
+                context.state.getClusterTimeMillis(), clock.clusterTimeMillis() + timeMillis - observedAtMillis));
+    }
+}
