@@ -2,7 +2,10 @@ package gangway.storage;
 
 import gangway.columnar.RowIdSet;
 import java.lang.ref.SoftReference;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The ids of the rows that one segment deletes. Each is that of a row in another segment of the shard. They belong to no query's
@@ -11,6 +14,9 @@ import java.util.List;
 final class Deletions {
     private record Union(RowIdSet earlierIds, RowIdSet allIds) {}
 
+    private record PastIds(long timeMicros, RowIdSet ids) {}
+
+    private static final SoftReference<PastIds> NO_PAST_IDS = new SoftReference<>(null);
     private static final SoftReference<RowIdSet> NO_IDS = new SoftReference<>(RowIdSet.EMPTY);
     private static final SoftReference<Union> NO_UNION = new SoftReference<>(null);
 
@@ -18,6 +24,7 @@ final class Deletions {
     private final boolean isEmpty;
     private final boolean hasTimes;
     private volatile SoftReference<RowIdSet> cachedIds;
+    private volatile SoftReference<PastIds> latestPastIds = NO_PAST_IDS;
 
     /** Scans of one version thereby get the same object, and a new segment costs one union. */
     private volatile SoftReference<Union> latestUnion = NO_UNION;
@@ -64,6 +71,29 @@ final class Deletions {
     /** Returns whether the deletions come from several commits, whose timestamps {@link #loadTimes} has. */
     boolean hasTimes() {
         return hasTimes;
+    }
+
+    boolean isEmpty() {
+        return isEmpty;
+    }
+
+    /** Returns the deletions up to {@code timeMicros}, which are all of them if the segment stores no times. */
+    RowIdSet loadIdsThrough(long timeMicros) {
+        if (!hasTimes) {
+            return loadIds();
+        }
+        PastIds past = latestPastIds.get();
+        if (past == null || past.timeMicros() != timeMicros) {
+            Map<Long, RoaringBitmap> ids = new HashMap<>();
+            loadTimes().forEachDeletion((deletionMicros, writeId, rowIndex) -> {
+                if (deletionMicros <= timeMicros) {
+                    ids.computeIfAbsent(writeId, _ -> new RoaringBitmap()).add(rowIndex);
+                }
+            });
+            past = new PastIds(timeMicros, RowIdSet.fromBitmaps(ids));
+            latestPastIds = new SoftReference<>(past);
+        }
+        return past.ids();
     }
 
     DeletionTimes loadTimes() {

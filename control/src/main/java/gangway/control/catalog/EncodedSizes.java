@@ -33,10 +33,22 @@ public final class EncodedSizes {
         return byteCount;
     }
 
+    static long estimateEndedTable(Table table) {
+        return estimateTable(table) + estimateColumns(table.definition());
+    }
+
+    static long estimateDrop(TableHistory history) {
+        return history.drop() == null
+                ? 0
+                : history.drop().attributes().comments().values().stream()
+                        .mapToLong(Values::estimateVariableBytes)
+                        .sum();
+    }
+
     static long estimateHistory(TableHistory history) {
-        long byteCount = 0;
+        long byteCount = estimateDrop(history);
         for (Epoch epoch : history.epochs()) {
-            byteCount += epoch.table() == null ? RECORD_BYTES : estimateTable(epoch.table());
+            byteCount += epoch.table() == null ? RECORD_BYTES : estimateEndedTable(epoch.table());
             for (Write write : epoch.deletedRows().listWrites()) {
                 byteCount += RECORD_BYTES + write.counts().length;
             }

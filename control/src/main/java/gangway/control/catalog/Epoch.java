@@ -26,7 +26,7 @@ public record Epoch(
         return timeMicros >= startMicros && timeMicros < endMicros;
     }
 
-    /** Returns the size of one replica of the files that the epoch retains. */
+    /** Returns the size of one replica of the files that the epoch lists, of which later epochs may share some. */
     public long getByteCount() {
         return deletedRows.writes().getByteCount()
                 + (table == null ? 0 : table.writes().getByteCount());
@@ -39,8 +39,17 @@ public record Epoch(
                 table == null ? List.of() : table.writes().getContents().writes());
     }
 
+    /** It keeps no privileges or comments, because a past read uses the present ones. */
     Epoch close(long timeMicros, Table lastTable) {
-        return new Epoch(startMicros, timeMicros, lastTable.withHistory(WriteHistory.EMPTY), deletedRows, peakRowCount);
+        return new Epoch(
+                startMicros,
+                timeMicros,
+                lastTable
+                        .withHistory(WriteHistory.EMPTY)
+                        .withAttributes(
+                                new ObjectAttributes(lastTable.attributes().owner())),
+                deletedRows,
+                peakRowCount);
     }
 
     Epoch withDeletedRows(DeletedRows newDeletedRows) {

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Lists the files that only history needs among the retained files of their groups, with no removal version. They are thereby
@@ -76,13 +77,26 @@ record HeldFiles(CatalogDraft draft) {
         });
     }
 
-    /** Ends the epochs whose files are lost with {@code group}, so that a read of their times fails. */
+    /** Removes the epochs whose files are lost with {@code group}, so that a read of their times fails. Throws if a snapshot has one. */
     void forgetGroup(PlacementGroup group) {
         for (long tableId : group.retainedWritesByTable().keySet()) {
             TableHistoryDraft history = draft.history.findTable(tableId);
             if (history != null) {
-                history.epochs.removeIf(
-                        epoch -> epoch.table() != null && epoch.table().groupId() == group.id());
+                Predicate<Epoch> isLost =
+                        epoch -> epoch.table() != null && epoch.table().groupId() == group.id();
+                for (NamedSnapshot snapshot : draft.history.snapshots.asMap().values()) {
+                    if (snapshot.hasTable(tableId)
+                            && history.epochs.stream()
+                                    .filter(isLost)
+                                    .anyMatch(epoch -> epoch.containsTime(snapshot.timeMicros()))) {
+                        throw new SqlException(
+                                SqlState.OBJECT_IN_USE,
+                                "cannot drop the worker because a shard of snapshot \"%s\" has no other live replica"
+                                        .formatted(snapshot.name()),
+                                "Start the workers again or, if their disks are lost, drop the snapshot.");
+                    }
+                }
+                history.epochs.removeIf(isLost);
                 history.changesFiles = true;
             }
         }

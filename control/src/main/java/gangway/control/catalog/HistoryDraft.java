@@ -154,7 +154,7 @@ final class HistoryDraft {
                 endEpoch(changed);
             }
             TableHistory old = tables.get(changed.tableId);
-            TableHistory history = changed.build(snapshots.asMap().values());
+            TableHistory history = changed.build(snapshots.asMap().values(), catalog.tables.get(changed.tableId));
             if (old != null) {
                 heldUsage = heldUsage.addBytes(old.owner(), -old.heldByteCount());
             }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
@@ -21,14 +22,14 @@ import java.util.function.ToLongFunction;
 public final class HistoryExpiry {
     private static final int MAX_CHANGED_TABLE_COUNT = 4096;
 
-    /** Beyond one for each table, the managers keep this many ended epochs that no snapshot holds. */
-    private static final int MAX_SPARE_EPOCH_COUNT = 10_000;
+    /** The ended epochs that no snapshot holds may take this much more of the catalog than the existing tables. */
+    private static final long MAX_SPARE_CATALOG_BYTES = 64 << 20;
 
     /** The part of its history that a team loses in each round while a worker is short of space. */
     private static final int SHORTAGE_DIVISOR = 4;
 
     /** An ended epoch or a history write, which a horizon of {@code endMicros} removes or reduces to the rows of snapshots. */
-    private record Item(long tableId, long endMicros, long byteCount, int epochCount) {}
+    private record Item(long tableId, long endMicros, long byteCount, long catalogBytes) {}
 
     private final Catalog catalog;
     private final Map<Long, Long> horizonsByTableId = new TreeMap<>();
@@ -43,16 +44,15 @@ public final class HistoryExpiry {
     public List<CatalogChange> planExpiry(long nowMicros, boolean isShortOfSpace) {
         Map<String, List<Long>> tableIdsByOwner = new TreeMap<>();
         Map<String, Long> bytesByOwner = new TreeMap<>();
-        int epochCount = 0;
+        long catalogBytes = 0;
         for (Map.Entry<Long, TableHistory> entry : catalog.history().tables().entrySet()) {
             TableHistory history = entry.getValue();
-            int endedCount = history.epochs().size() - (history.drop() == null ? 1 : 0);
-            if (endedCount > 0 || history.getByteCount() > 0) {
-                epochCount += endedCount;
+            if (history.epochs().getFirst().table() != null || history.byteCount() > 0) {
+                catalogBytes += EncodedSizes.estimateHistory(history);
                 tableIdsByOwner
                         .computeIfAbsent(history.owner(), _ -> new ArrayList<>())
                         .add(entry.getKey());
-                bytesByOwner.merge(history.owner(), history.getByteCount(), Long::sum);
+                bytesByOwner.merge(history.owner(), history.byteCount(), Long::sum);
                 expireByTime(entry.getKey(), history, history.computeHorizon(nowMicros));
             }
         }
@@ -69,12 +69,22 @@ public final class HistoryExpiry {
             }
         });
         if (isShortOfSpace) {
-            expireLargestTeam(tableIdsByOwner, Item::byteCount, 0, "a worker is short of space");
-        }
-        int maxEpochCount = MAX_SPARE_EPOCH_COUNT + catalog.tables().size();
-        if (epochCount > maxEpochCount) {
             expireLargestTeam(
-                    tableIdsByOwner, Item::epochCount, maxEpochCount, "too many tables were dropped or truncated");
+                    tableIdsByOwner,
+                    Item::byteCount,
+                    (teamBytes, _) -> Math.ceilDiv(teamBytes, SHORTAGE_DIVISOR),
+                    "a worker is short of space");
+        }
+        if (catalogBytes > MAX_SPARE_CATALOG_BYTES) {
+            long maxBytes = MAX_SPARE_CATALOG_BYTES
+                    + catalog.tables().values().stream()
+                            .mapToLong(EncodedSizes::estimateTable)
+                            .sum();
+            expireLargestTeam(
+                    tableIdsByOwner,
+                    Item::catalogBytes,
+                    (_, totalBytes) -> totalBytes - maxBytes,
+                    "dropped and truncated tables fill the catalog");
         }
         catalog.groups().values().forEach(this::expireLostFiles);
         return horizonsByTableId.isEmpty() ? List.of() : List.of(new CatalogChange.ExpireHistory(horizonsByTableId));
@@ -91,18 +101,26 @@ public final class HistoryExpiry {
         }
     }
 
+    /** {@code computeExcess} gets the sizes of the largest team and of all teams. */
     private void expireLargestTeam(
-            Map<String, List<Long>> tableIdsByOwner, ToLongFunction<Item> measure, long maxTotal, String reason) {
+            Map<String, List<Long>> tableIdsByOwner,
+            ToLongFunction<Item> measure,
+            LongBinaryOperator computeExcess,
+            String reason) {
         Map<String, List<Item>> itemsByOwner = new TreeMap<>(Maps.transformValues(tableIdsByOwner, this::listItems));
         Map<String, Long> sizesByOwner = new TreeMap<>(Maps.transformValues(
                 itemsByOwner, items -> items.stream().mapToLong(measure).sum()));
-        if (sizesByOwner.values().stream().mapToLong(size -> size).sum() > maxTotal) {
+        if (!sizesByOwner.isEmpty()) {
             Map.Entry<String, Long> largest = Collections.max(sizesByOwner.entrySet(), Map.Entry.comparingByValue());
             expireOldest(
                     largest.getKey(),
                     requireNonNull(itemsByOwner.get(largest.getKey())),
                     measure,
-                    Math.ceilDiv(largest.getValue(), SHORTAGE_DIVISOR),
+                    computeExcess.applyAsLong(
+                            largest.getValue(),
+                            sizesByOwner.values().stream()
+                                    .mapToLong(size -> size)
+                                    .sum()),
                     reason);
         }
     }
@@ -135,7 +153,13 @@ public final class HistoryExpiry {
             for (Epoch epoch : history.epochs()) {
                 if (epoch.table() != null && times.countSnapshots(epoch.startMicros(), epoch.endMicros()) == 0) {
                     tableItems.add(new Item(
-                            tableId, epoch.endMicros(), epoch.table().writes().getByteCount(), 1));
+                            tableId,
+                            epoch.endMicros(),
+                            epoch.table().writes().getByteCount(),
+                            EncodedSizes.estimateEndedTable(epoch.table())
+                                    + (epoch.endMicros() == history.lastDeletionMicros()
+                                            ? EncodedSizes.estimateDrop(history)
+                                            : 0)));
                 }
                 for (Write write : epoch.deletedRows().listWrites()) {
                     tableItems.add(

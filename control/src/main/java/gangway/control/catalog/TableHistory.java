@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastAlterMicros the latest commit that changed the definition
  * @param epochs in ascending order. The last one is current, unless the table was dropped.
  * @param originalColumnIds for each column that continues an earlier one under a new id, the first id of that sequence
- * @param heldByteCount the bytes that only snapshots retain, which count toward the {@code storage_limit} of {@code owner}
+ * @param byteCount the size of one replica of the files that only the history lists
+ * @param heldByteCount the part of it that snapshots retain, which count toward the {@code storage_limit} of {@code owner}
  */
 public record TableHistory(
         String owner,
@@ -26,6 +27,7 @@ public record TableHistory(
         List<Epoch> epochs,
         Map<Integer, Integer> originalColumnIds,
         @Nullable Drop drop,
+        long byteCount,
         long heldByteCount) {
     public static final long DEFAULT_RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
@@ -42,6 +44,7 @@ public record TableHistory(
                 List.of(Epoch.createCurrent(startMicros, table)),
                 Map.of(),
                 null,
+                0,
                 0);
     }
 
@@ -63,14 +66,5 @@ public record TableHistory(
 
     public int getOriginalColumnId(int columnId) {
         return originalColumnIds.getOrDefault(columnId, columnId);
-    }
-
-    /** Returns the size of one replica of all files that only the history retains or shares with the table. */
-    public long getByteCount() {
-        long byteCount = 0;
-        for (Epoch epoch : epochs) {
-            byteCount += epoch.getByteCount();
-        }
-        return byteCount;
     }
 }

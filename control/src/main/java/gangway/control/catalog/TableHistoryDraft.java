@@ -1,7 +1,9 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class TableHistoryDraft {
     boolean losesTimes;
 
     private Map<Integer, Integer> originalColumnIds;
+    private long byteCount;
     private long heldByteCount;
 
     TableHistoryDraft(long tableId, TableHistory history) {
@@ -44,6 +47,7 @@ final class TableHistoryDraft {
         lastDeletionMicros = history.lastDeletionMicros();
         lastAlterMicros = history.lastAlterMicros();
         drop = history.drop();
+        byteCount = history.byteCount();
         heldByteCount = history.heldByteCount();
         originalColumnIds = history.originalColumnIds();
     }
@@ -64,7 +68,7 @@ final class TableHistoryDraft {
 
     /** Removes all that no retained time needs, and returns the rest; null if nothing remains of a dropped table. */
     @Nullable
-    TableHistory build(Collection<NamedSnapshot> snapshots) {
+    TableHistory build(Collection<NamedSnapshot> snapshots, @Nullable Table table) {
         if (epochs.size() > MAX_EPOCH_COUNT) {
             raiseHorizon(epochs.get(epochs.size() - MAX_EPOCH_COUNT - 1).endMicros());
         }
@@ -80,8 +84,17 @@ final class TableHistoryDraft {
                 changesFiles |= rows.listWrites().size()
                         < epoch.deletedRows().listWrites().size();
                 iterator.set(epoch.withDeletedRows(rows));
-                heldByteCount += countHeldBytes(epoch.withDeletedRows(rows), epochTimes);
+                if (epoch.table() == null) {
+                    heldByteCount += countHeldBytes(rows, epochTimes);
+                }
             }
+            byteCount = countUnsharedBytes(epochs, table);
+            heldByteCount += countUnsharedBytes(
+                    epochs.stream()
+                            .filter(epoch -> epoch.table() != null
+                                    && times.countSnapshots(epoch.startMicros(), epoch.endMicros()) > 0)
+                            .toList(),
+                    table);
         }
         return epochs.isEmpty()
                 ? null
@@ -94,16 +107,32 @@ final class TableHistoryDraft {
                         List.copyOf(epochs),
                         epochs.getFirst().table() == null ? Map.of() : originalColumnIds,
                         drop,
+                        byteCount,
                         heldByteCount);
     }
 
-    private static long countHeldBytes(Epoch epoch, RetainedTimes times) {
-        if (epoch.table() != null) {
-            return times.countSnapshots(epoch.startMicros(), epoch.endMicros()) > 0 ? epoch.getByteCount() : 0;
-        }
+    private static long countHeldBytes(DeletedRows rows, RetainedTimes times) {
+        return rows.listWrites().stream()
+                .filter(write -> rows.isOnlyForSnapshots(write, times))
+                .mapToLong(Write::countBytes)
+                .sum();
+    }
+
+    /** Counts each file once, and none that {@code table} has. A later version of a write has a subset of its segments. */
+    private static long countUnsharedBytes(List<Epoch> countedEpochs, @Nullable Table table) {
         long byteCount = 0;
-        for (Write write : epoch.deletedRows().listWrites()) {
-            byteCount += epoch.deletedRows().isOnlyForSnapshots(write, times) ? write.countBytes() : 0;
+        Map<Long, Write> laterWrites = new HashMap<>();
+        if (table != null && Iterables.any(countedEpochs, epoch -> epoch.table() != null)) {
+            table.writes().getContents().writes().forEach(write -> laterWrites.put(write.writeId(), write));
+        }
+        for (Epoch epoch : countedEpochs.reversed()) {
+            byteCount += epoch.getByteCount();
+            for (Write write : epoch.table() == null
+                    ? List.<Write>of()
+                    : epoch.table().writes().getContents().writes()) {
+                Write later = laterWrites.put(write.writeId(), write);
+                byteCount -= later == null ? 0 : later.countBytes();
+            }
         }
         return byteCount;
     }

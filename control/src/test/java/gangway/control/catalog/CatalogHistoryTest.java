@@ -130,6 +130,49 @@ final class CatalogHistoryTest {
     }
 
     @Test
+    void countsNoFileAsHistoryWhileTheTableHasIt() {
+        appendRows(TABLE_ID, 100, 0);
+        commit(new CatalogChange.CreateSnapshot("close", "admin", true, List.of(), List.of()));
+        TableDefinition definition = catalog.getTable(TABLE_ID).definition();
+        commit(new CatalogChange.DropRelation(TABLE_ID));
+        assertThat(catalog.history().heldUsage().getByteCount("admin")).isEqualTo(100);
+
+        commit(new CatalogChange.UndropTable(catalog.planTableCreation(definition.applyRename(TABLE_NAME), "admin")));
+        assertThat(catalog.history().heldUsage().getByteCount("admin")).isZero();
+
+        commit(new CatalogChange.TruncateTable(TABLE_ID));
+        assertThat(catalog.history().tables().get(TABLE_ID).byteCount()).isEqualTo(100);
+    }
+
+    @Test
+    void boundsTheDefinitionsOfDroppedTables() {
+        AttributeChange comment = new AttributeChange.SetComment(ObjectAttributes.WHOLE_OBJECT, "x".repeat(1 << 20));
+        for (long tableId = 2; tableId <= 200; tableId++) {
+            commit(planTable(tableId, "verbose"), new CatalogChange.AlterRelationAttributes(tableId, comment));
+            commit(new CatalogChange.DropRelation(tableId));
+        }
+
+        commit(planExpiry(0, false));
+
+        assertThat(catalog.history().tables()).hasSizeBetween(20, 66).containsKey(200L);
+    }
+
+    @Test
+    void keepsTheLastWorkersOfADroppedTableThatASnapshotHolds() {
+        appendRows(TABLE_ID, 100, 0);
+        List<Integer> replicas =
+                catalog.getPlacement(catalog.getTable(TABLE_ID)).getFirst().getAssignedWorkers();
+        commit(new CatalogChange.CreateSnapshot("close", "admin", true, List.of(), List.of()));
+        commit(new CatalogChange.DropRelation(TABLE_ID));
+        replicas.forEach(index -> commit(new CatalogChange.SetWorkerAlive(index, 1, false)));
+        CatalogChange drop = new CatalogChange.DropWorker("worker-" + replicas.getFirst());
+
+        assertThatThrownBy(() -> commit(drop)).hasMessageContaining("snapshot \"close\"");
+        commit(new CatalogChange.DropSnapshot("close", "admin"), drop);
+        assertThat(catalog.history().tables()).isEmpty();
+    }
+
+    @Test
     void givesUpUnheldHistoryWhoseFileNoReplicaHas() {
         long writeId = appendRows(TABLE_ID, 10, 0);
         commit(new CatalogChange.TruncateTable(TABLE_ID));
@@ -171,7 +214,7 @@ final class CatalogHistoryTest {
         }
 
         System.out.println("Estimated bytes of history in the catalog after each tenth of the commits: " + sizes);
-        assertThat(catalog.history().tables().get(TABLE_ID).getByteCount())
+        assertThat(catalog.history().tables().get(TABLE_ID).byteCount())
                 .isBetween(commitCount * 20L, commitCount * 30L);
         assertThat(sizes.getLast())
                 .isLessThan(2 * Collections.max(sizes.subList(0, 4)))

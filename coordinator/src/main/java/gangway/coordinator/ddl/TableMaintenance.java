@@ -102,7 +102,7 @@ final class TableMaintenance {
         List<? extends Relation> relations = statement.tables().isEmpty()
                 ? view.getCatalog().tables().values().stream()
                         .filter(table -> !table.writes().isEmpty()
-                                || view.getCatalog().history().getHistory(table).getByteCount() > 0)
+                                || view.getCatalog().history().getHistory(table).byteCount() > 0)
                         .map(Table::definition)
                         .filter(table ->
                                 !CatalogView.isTemporarySchema(table.name().schema()))

@@ -8,8 +8,10 @@ import gangway.columnar.Values;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Epoch;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Table;
+import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.View;
 import gangway.node.options.ByteSizeConverter;
 import gangway.plan.catalog.ColumnDefinition;
@@ -17,6 +19,7 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +78,7 @@ public final class DefinitionLimits {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the definitions of %s would take %s bytes of the catalog, but the limit is %s bytes"
                             .formatted(subject, byteCount, maxBytes),
-                    "Drop tables or views, or commit more often. An administrator can raise %s."
+                    "Drop tables, views or snapshots, or commit more often. An administrator can raise %s."
                             .formatted(LIMIT_PROPERTY));
         }
     }
@@ -88,10 +91,33 @@ public final class DefinitionLimits {
         for (Table table : catalog.tables().values()) {
             byteCount += estimateOwnedBytes(team, table.attributes(), table.definition());
         }
+
+        for (Map.Entry<Long, TableHistory> entry : catalog.history().tables().entrySet()) {
+            byteCount += entry.getValue().owner().equals(team)
+                    ? estimateHeldBytes(catalog, entry.getKey(), entry.getValue())
+                    : 0;
+        }
         for (View view : catalog.views().values()) {
             byteCount += estimateOwnedBytes(team, view.attributes(), view.definition());
         }
         return byteCount;
+    }
+
+    /** The leader removes the earlier definitions that no snapshot holds when they fill the catalog. */
+    private static long estimateHeldBytes(Catalog catalog, long tableId, TableHistory history) {
+        long byteCount = 0;
+        for (Epoch epoch : history.epochs()) {
+            if (epoch.table() != null
+                    && catalog.history()
+                                    .getRetainedTimes(tableId, 0)
+                                    .countSnapshots(epoch.startMicros(), epoch.endMicros())
+                            > 0) {
+                byteCount += estimateRelationBytes(epoch.table().definition());
+            }
+        }
+        return byteCount == 0 || history.drop() == null
+                ? byteCount
+                : byteCount + estimateOwnedBytes(history.owner(), history.drop().attributes(), null);
     }
 
     private static long estimateOwnedBytes(String team, ObjectAttributes attributes, @Nullable Relation relation) {

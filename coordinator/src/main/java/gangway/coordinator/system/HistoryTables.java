@@ -76,7 +76,7 @@ final class HistoryTables {
                                 ? null
                                 : row.history().drop().timeMicros())
                 .withColumn(
-                        "history_bytes", DataType.BIGINT, row -> row.history().getByteCount())
+                        "history_bytes", DataType.BIGINT, row -> row.history().byteCount())
                 .withColumn("held_bytes", DataType.BIGINT, row -> row.history().heldByteCount())
                 .withColumn(
                         "snapshot_count",

@@ -1,0 +1,72 @@
+# Keep history as rows, and show a past table to the planner as an ordinary one
+
+## Problem
+
+A close could read one frozen version only inside a single `REPEATABLE READ` connection, and a wrong `DELETE` needed a backup.
+Old versions existed only in the heaps of coordinators, under a lease.
+
+## Options
+
+Only the chosen options were built. The figures of the others are calculations.
+
+| Question | Option | Result |
+|---|---|---|
+| What is kept | Every replaced file, and each version's list of files | The 150 updates of 2% below cause about 12 full rewrites, so 13 times the live rows instead of 4. The managers need an entry for each commit. |
+| | **Deleted rows, with timestamps** | Chosen |
+| Where deleted rows go | Separate row groups of the compacted segment | One file and one ticket, but each rewrite of a shard rewrites all its history, which a day's feed makes nine times its size. |
+| | Copy each row to history when its *deletion* is first compacted | No times in the footer. But each small merge then reads scattered blocks of all columns of the large segments, and the row is stored twice until they are rewritten. |
+| | **A second ticket over the same inputs, when the row itself is removed** | Chosen. A file's name has its grant's index, so one ticket cannot write two files for a shard. It runs only for shards whose output has fewer deletions than the inputs. |
+| How history files are repaired | Hidden tables | Every loop over the catalog's tables would have to skip them. |
+| | **Retained files without a removal version** | Chosen. Manifests and forced recovery each needed one change, and repair and drains none. |
+| Dropped and converted columns | Compaction carries the old columns | Needs a list of past definitions, and a second rewrite when they expire. |
+| | **End the epoch, as `TRUNCATE` does** | Chosen. It costs one copy of the table for the retention period. |
+| How the planner sees the past | A time on each scan node | Every rule that compares, shares or caches scans would have to know it. |
+| | **A table with a negative id, added to the statement's catalog** | Chosen. No optimizer rule changed. Each distinct time is a miss in the plan cache, which took 5 ms for a small aggregate. |
+
+## Measurements
+
+### Disk
+
+400,000 rows in 4 shards got 150 updates of 2% each, so history has three times the live rows. The reference is one
+`CREATE TABLE AS` of all 1.6 million row versions, and then the same rows after a compaction, which adds row ids. One run.
+
+| Table | Bytes per row | Table + history, MB | Loaded reference, MB | Ratio | Compacted reference, MB | Ratio |
+|---|---|---|---|---|---|---|
+| Three integers | 9 | 6.3 + 15.7 | 14.4 | **1.54** | 17.8 | 1.24 |
+| `charge_lines` | 34 | 17.4 + 50.2 | 54.1 | 1.25 | 59.8 | 1.13 |
+| `consignments` | 195 | 84.5 + 243.6 | 312.5 | 1.05 | 318.8 | 1.03 |
+
+The target of 1.3 is missed for rows below about 25 bytes. The two timestamps of a history row take 4 to 8 bytes, because a block stores microseconds as
+distances from its minimum. A dictionary of each chunk's timestamps would need about a byte each, but integer chunks have no dictionary encoding.
+
+### Statements and the catalog
+
+On 8 shared cores of a loaded machine:
+
+| Measure | Result |
+|---|---|
+| `CREATE SNAPSHOT` of 20,000 tables | 0.19 to 0.28 s in four runs |
+| `UNDROP TABLE` of 2 million rows, beside 20,000 tables | 7 to 11 ms in three runs |
+| `DROP SNAPSHOT` of four such snapshots, after their tables were dropped | 1.0 s |
+| `RESTORE TABLE` of 1.5 million rows | 0.46 s |
+| Estimated catalog bytes for one table's history, after each 100,000 of a million updates | 4,832, 9,536, 11,741, and then between 11,300 and 11,741 |
+
+The last row is `CatalogHistoryTest` with `-Dgangway.history.commits=1000000`. It applies the real catalog rules and policies, but runs no manager process.
+
+## Wrong guesses
+
+- **A clamp is enough against a wrong clock.** The first rule clamped the coordinator's time to within a second of the leader's clock or of the
+  extrapolation from the previous timestamp. A coordinator whose clock was a year ahead then gained that second with every commit, because the
+  extrapolation started from the clamped value. A proposal outside the tolerance now yields the median, with no tolerance added.
+- **The leader's clock should stamp commits.** It has milliseconds, and users read `now()` from a coordinator. A commit in the millisecond after
+  `SELECT now()` would have been visible at that time.
+- **Expiry is cheap enough for the managers' lock.** By time it is, but under a shortage it sums the bytes of every segment of every history write.
+  It now runs in the background, like the repair planner.
+- **A compaction whose inputs are gone at its grant is harmless.** It writes an empty file, and the commit skips the shard. That holds only if the inputs
+  cannot come back. A layout change's freeze had been made part of the same check, and a freeze can end before the commit. The scan now depends only on
+  whether the inputs exist.
+
+## What would change the decision
+
+- An ended epoch is never reduced, so a snapshot before a `TRUNCATE` also keeps the rows that were inserted between the two.
+- History segments are ordered like the table, not by time. A read of an old time tests the timestamps of all later history of its key range.
