@@ -86,7 +86,7 @@ test("finds why a query waits and frees it, with markup shown as text", async ()
   const waiterId = await submitQuery(MARKUP_TEAM, "SELECT count(*) FROM parcels");
   await clickButton(page, "queued");
   await waitForText(page, "Position 1");
-  await page.getByRole("row", { name: /Starts in about \d.* Finishes in about \d/ }).waitFor();
+  await page.getByRole("row", { name: /starts in \d.* ends in \d/ }).waitFor();
   await page.locator(".statistic", { hasText: /^Queue empty in\s*about \d/ }).waitFor();
   await saveScreenshot(page, "team");
   assert.equal(await page.locator("main img").count(), 0);
@@ -94,13 +94,13 @@ test("finds why a query waits and frees it, with markup shown as text", async ()
   await waitForText(page, "Waiting at position 1");
   await waitForText(page, `where team "${MARKUP_TEAM}" has reserved`);
   await page.getByRole("region", { name: "Plan" }).getByText("parcels").waitFor();
-  assert.match(await readStatistic(page, "Expected"), /Starts in about \d+/);
+  assert.match(await readStatistic(page, "Expected start"), /in \d/);
   await saveScreenshot(page, "queued-query");
 
   await page.getByRole("link", { name: String(holderId), exact: true }).click();
   await waitForText(page, MARKUP_SQL);
   await page.getByRole("row", { name: /0 of 2 (0 )?2 [1-9]/ }).waitFor();
-  assert.match(await readStatistic(page, "Expected"), /\d+%\s*Finishes in about \d/);
+  assert.match(await readStatistic(page, "Expected finish"), /in \d.*\s+progress \d+%/);
   await openRoute(page, "teams");
   await page.getByRole("row", { name: /about \d.*thread_limit/ }).waitFor();
   await saveScreenshot(page, "teams-with-forecast");
@@ -400,7 +400,7 @@ test("changes the priority of a queued ticket once its team is fair", async () =
     await waitForText(page, "Saved.");
     await openRoute(page, `queries/${secondId}`);
     await waitForText(page, "· priority normal");
-    assert.equal(await page.getByText("Starts in about").count(), 0, "a paused team has no forecast");
+    assert.equal(await page.getByText("Expected start").count(), 0, "a paused team has no forecast");
     await clickButton(page, "Make urgent");
 
     await waitForText(page, "· priority urgent");

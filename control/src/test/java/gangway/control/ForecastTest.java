@@ -76,11 +76,23 @@ final class ForecastTest {
 
         assertThat(readForecast(ticketIds.getLast()).waitMillis()).isCloseTo(19_000, withinPercentage(20));
 
+        assertThat(readForecast(ticketIds.getLast()).runMillis()).isCloseTo(2_000, withinPercentage(20));
+
         ticketIds.subList(5, 16).forEach(coordinator::releaseTicket);
         cluster.advanceTime(30_000);
         assertThat(readForecast(submitTicket("finance", "ana", 0)).runMillis())
                 .as("after an idle period")
                 .isOne();
+    }
+
+    @Test
+    void keepsTheRunTimeOfAQueryBehindAnIdleGrant() {
+        createTeam("finance", 1, QueueOrder.FIFO);
+        submitTicket("finance", "ana", 0);
+        cluster.advanceTime(60_000);
+
+        assertThat(readForecast(submitTicket("finance", "ana", SECOND_NANOS)).runMillis())
+                .isBetween(1_000L, 2_100L);
     }
 
     @Test

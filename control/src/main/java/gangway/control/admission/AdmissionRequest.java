@@ -80,6 +80,9 @@ public final class AdmissionRequest {
     /** The work that forecasts count: the estimate, within limits that keep a team's sum from overflowing. 0 without a demand. */
     long workNanos;
 
+    /** For forecasts: the {@link TeamPace#getClockMillis} of the latest grant. */
+    long grantedAtClockMillis;
+
     boolean isLong;
     boolean isSized;
     boolean usesFloor;

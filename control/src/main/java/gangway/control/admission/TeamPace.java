@@ -17,14 +17,28 @@ final class TeamPace {
     private double unobservedNanos;
     private int unobservedReleaseCount;
     private long millisSinceRelease;
+    private long clockMillis;
+    private double grantMillis;
 
-    void recordRelease(long workNanos) {
+    /** Returns the sum of the observed intervals. */
+    long getClockMillis() {
+        return clockMillis;
+    }
+
+    /** Returns the moving average of the durations of the grants that have ended. */
+    double getGrantMillis() {
+        return grantMillis;
+    }
+
+    void recordRelease(long workNanos, long grantedAtClockMillis) {
+        grantMillis += ((double) (clockMillis - grantedAtClockMillis) - grantMillis) / 2;
         unobservedNanos += (double) workNanos;
         unobservedReleaseCount++;
     }
 
     /** Ends an interval in which the model gave the team {@code serviceNanos}, which is 0 if it held no grant. */
     void observeInterval(long intervalMillis, double serviceNanos) {
+        clockMillis += intervalMillis;
         double windowCount = (double) intervalMillis / WINDOW_MILLIS;
         double decayFactor = Math.exp(
                 serviceNanos > 0

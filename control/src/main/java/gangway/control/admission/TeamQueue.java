@@ -243,6 +243,7 @@ final class TeamQueue {
     void reserveThreads(AdmissionRequest request) {
         updateThreads(request, ThreadCounts::add);
         grantCount++;
+        request.grantedAtClockMillis = pace.getClockMillis();
         grantedWorkNanos += request.workNanos;
         if (fairQueue != null) {
             fairQueue.addGrant(request);
@@ -254,7 +255,7 @@ final class TeamQueue {
         updateThreads(request, ThreadCounts::subtract);
         grantCount--;
         grantedWorkNanos -= request.workNanos;
-        pace.recordRelease(request.workNanos);
+        pace.recordRelease(request.workNanos, request.grantedAtClockMillis);
         if (fairQueue != null) {
             fairQueue.removeGrant(request);
             updateHead();

@@ -22,6 +22,12 @@ public final class WaitForecaster {
     /** The workers run a team's long queries one after another, so only this many are taken to be partly done. */
     private static final int MAX_STARTED_COUNT = 4;
 
+    /**
+     * A run time is at most this multiple of the model's, or of the team's recent ones. A grant that stays idle, as for an open
+     * cursor, slows the team's queue but none of its other running queries.
+     */
+    private static final double MAX_RUN_TIME_FACTOR = 2;
+
     private static final double NANOS_PER_MILLI = 1e6;
 
     /** A longer interval between two calls of {@link #onTick} is a pause of this manager, and says nothing about the teams. */
@@ -104,21 +110,31 @@ public final class WaitForecaster {
         double sharedNanos = request.isLong
                 ? Math.max(workNanos, Math.min((double) team.grantedWorkNanos, team.grantCount * workNanos))
                 : workNanos;
-        double runMillis = Math.max(
-                computeMillis(team, workNanos, request.totalThreads),
-                computeMillis(team, sharedNanos, countThreads(team, request)));
+        double modeledMillis = Math.max(
+                computeModeledMillis(team, workNanos, request.totalThreads),
+                computeModeledMillis(team, sharedNanos, countThreads(team, request)));
+        double runMillis = Math.min(
+                modeledMillis / computeSpeed(team),
+                MAX_RUN_TIME_FACTOR * Math.max(modeledMillis, team.pace.getGrantMillis()));
         return Math.min(Math.round(runMillis), team.definition.settings().maxRunTimeMillis());
     }
 
     private double computeMillis(TeamQueue team, double workNanos, long threadCount) {
+        return computeModeledMillis(team, workNanos, threadCount) / computeSpeed(team);
+    }
+
+    private double computeModeledMillis(TeamQueue team, double workNanos, long threadCount) {
         FluidModel.Backlog backlog = backlogsByTeam.get(team);
         double durationNanos = Math.max(
                 workNanos / (double) Math.max(1, threadCount),
                 model.computeDurationNanos(
                         workNanos, backlog != null ? backlog : new FluidModel.Backlog(0, getWeight(team))));
-        double startedNanos =
-                (double) team.grantedWorkNanos * MAX_STARTED_COUNT / Math.max(team.grantCount, MAX_STARTED_COUNT);
-        return durationNanos / team.pace.computeSpeed(startedNanos) / NANOS_PER_MILLI;
+        return durationNanos / NANOS_PER_MILLI;
+    }
+
+    private static double computeSpeed(TeamQueue team) {
+        return team.pace.computeSpeed(
+                (double) team.grantedWorkNanos * MAX_STARTED_COUNT / Math.max(team.grantCount, MAX_STARTED_COUNT));
     }
 
     private static long countThreads(TeamQueue team, AdmissionRequest next) {

@@ -17,7 +17,7 @@ import {
 import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 import { HeatMap } from "./heat-map.js";
-import { createForecast, formatRunTime, formatWait } from "./ticket-card.js";
+import { formatProgress, formatRunTime, formatTimeUntil, formatWait } from "./ticket-card.js";
 
 /**
  * @param {Awaited<ReturnType<typeof fetchTicket>>} ticket
@@ -30,7 +30,6 @@ function createSummary(ticket, team) {
     ticket.cpu_ms,
     sumBy(ticket.profile?.stages ?? [], (stage) => stage.cpuNanos / 1e6),
   );
-  const forecast = createForecast(ticket);
   return [
     createDiv(
       "heading",
@@ -86,7 +85,14 @@ function createSummary(ticket, team) {
         cpuMillis > 0 || ticket.state === "succeeded" ? formatDuration(cpuMillis) : "–",
         "as reported by the workers",
       ),
-      forecast && createDiv("card statistic", createSpan("muted", "Expected"), forecast),
+      ticket.expected_start_at !== null &&
+        createStatistic("Expected start", `in ${formatTimeUntil(ticket, ticket.expected_start_at)}`, "a forecast"),
+      ticket.expected_finish_at !== null &&
+        createStatistic(
+          "Expected finish",
+          `in ${formatTimeUntil(ticket, ticket.expected_finish_at)}`,
+          `progress ${formatProgress(ticket) ?? "0%"}`,
+        ),
     ),
     createCard("Statement", [], createElement("pre", { className: "statement" }, ticket.sql)),
   ];

@@ -7,7 +7,6 @@ import {
   createBadge,
   createCard,
   createNumberColumn,
-  createProgressBar,
   createSelector,
   createTable,
   createTeamLink,
@@ -29,27 +28,23 @@ export const formatWait = (ticket) => formatDuration(ticket.wait_ms);
 export const formatRunTime = (ticket) => (ticket.admitted_at === null ? "–" : formatDuration(ticket.run_ms));
 
 /**
- * Returns the expected times of an unfinished ticket and its progress, or null. They are measured from the coordinator's
- * timestamps, because the browser's clock may differ.
+ * Returns the time until an expected event. The current time is derived from the ticket, because the browser's clock may differ.
  *
  * @param {Ticket} ticket
+ * @param {string} time
  */
-export function createForecast(ticket) {
+export function formatTimeUntil(ticket, time) {
   const nowMillis = Date.parse(ticket.submitted_at) + ticket.wait_ms + ticket.run_ms;
-  /** @type {(verb: string, time: string | null) => Child} */
-  const createLine = (verb, time) =>
-    time !== null && createDiv("", `${verb} in about ${formatDuration(Math.max(1000, Date.parse(time) - nowMillis))}`);
-  if (ticket.expected_start_at === null && ticket.expected_finish_at === null) {
-    return null;
-  }
-  const percentage = Math.round(100 * (ticket.progress ?? 0));
-  return createDiv(
-    "forecast",
-    ticket.state === "running" && createProgressBar(percentage, 100, `${percentage}%`),
-    createLine("Starts", ticket.expected_start_at),
-    createLine("Finishes", ticket.expected_finish_at),
-  );
+  return formatDuration(Math.max(1000, Date.parse(time) - nowMillis));
 }
+
+/** @type {(ticket: Ticket, verb: string, time: string | null) => Child} */
+const createForecastLine = (ticket, verb, time) =>
+  time !== null && createDiv("muted", `${verb} in ${formatTimeUntil(ticket, time)}`);
+
+/** @type {(ticket: Ticket) => string | null} */
+export const formatProgress = ({ state, progress }) =>
+  state === "running" && progress !== null ? `${Math.round(100 * progress)}%` : null;
 
 /** @type {Column<Ticket>[]} */
 const TICKET_COLUMNS = [
@@ -63,9 +58,14 @@ const TICKET_COLUMNS = [
   },
   createNumberColumn("Workers", (ticket) => formatCount(ticket.worker_count)),
   createNumberColumn("Threads", (ticket) => formatCount(ticket.reserved_threads)),
-  createNumberColumn("Wait", formatWait),
-  createNumberColumn("Run time", formatRunTime),
-  createNumberColumn("Expected", createForecast),
+  createNumberColumn("Wait", (ticket) => [
+    formatWait(ticket),
+    createForecastLine(ticket, "starts", ticket.expected_start_at),
+  ]),
+  createNumberColumn("Run time", (ticket) => [
+    [formatRunTime(ticket), formatProgress(ticket)].filter(Boolean).join(" · "),
+    createForecastLine(ticket, "ends", ticket.expected_finish_at),
+  ]),
   {
     title: "Statement",
     className: "wide",
