@@ -21,7 +21,8 @@ class ExpectedTimesTest extends ClientTestBase {
                 "CREATE TEAM finance WITH (thread_limit = 1)",
                 "CREATE TEAM sales",
                 "CREATE TEAM audit",
-                "CREATE TABLE entries AS SELECT generate_series(1, 2000) AS id",
+                "CREATE TABLE entries (id int) WITH (shards = 8) DISTRIBUTED BY (id)",
+                "INSERT INTO entries SELECT generate_series(1, 2000)",
                 "GRANT ALL ON entries TO finance, sales, audit");
     }
 
