@@ -55,6 +55,11 @@ public final class OutboundStream {
         return id;
     }
 
+    /** Returns whether the consumer is on another host. */
+    public boolean isPaced() {
+        return link.isPaced(id.consumerIndex());
+    }
+
     /** Returns false once the end marker is sent or the consumer has closed it. */
     public boolean isOpen() {
         return isOpen;
@@ -140,7 +145,7 @@ public final class OutboundStream {
 
     /** Sends the pending pages, or returns true if the caller must schedule them after it has released the lock. */
     private boolean completeMessage() {
-        isScheduled = link.isPaced(id.consumerIndex());
+        isScheduled = isPaced();
         if (!isScheduled) {
             sendPendingPages();
         }

@@ -84,7 +84,7 @@ public final class ExchangeInput implements AutoCloseable {
             }
             byte[] page = fragments.assemblePage(consumePage(next));
             if (page != null) {
-                return page;
+                return PageCompressor.decompressPage(page);
             }
         }
     }

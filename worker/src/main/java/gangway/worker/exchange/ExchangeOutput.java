@@ -33,14 +33,17 @@ public final class ExchangeOutput {
     /** Returns the sink of one driver. */
     public BatchSink openSink(Waiter driver) {
         PageEncoder encoder = new PageEncoder();
+        PageCompressor compressor = new PageCompressor();
         return new BatchSink() {
             @Override
             public void writeBatch(int worker, Batch batch) {
                 rowCount.addAndGet(batch.rowCount());
                 List<OutboundStream> targets = worker == Partitioning.NO_WORKER ? streams : List.of(getStream(worker));
+                boolean crossesHosts = Iterables.any(targets, stream -> stream.getId().consumerIndex() != StreamId.COORDINATOR && stream.isPaced());
                 encoder.encodePages(batch, (page, pageRowCount) -> {
+                    byte[] sentPage = crossesHosts ? compressor.compressPage(page) : page;
                     for (OutboundStream stream : targets) {
-                        sendPage(stream, page, pageRowCount, driver);
+                        sendPage(stream, sentPage, pageRowCount, driver);
                     }
                 });
             }
