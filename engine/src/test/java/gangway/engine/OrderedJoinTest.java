@@ -27,7 +27,7 @@ class OrderedJoinTest {
     void givesTheSameRowsForOrderedAndShuffledInput(int seed) {
         Random random = new Random(KeyHash.hashLong(seed));
         JoinType type = JoinType.values()[seed % JoinType.values().length];
-        int rowCount = 9000 + random.nextInt(9000);
+        int rowCount = seed % 7 == 0 ? 70_000 : 9000 + random.nextInt(9000);
         // The last step spreads the keys over nearly all 64 bits.
         long step = TestRows.drawElement(random, List.of(1000L, 1L << 22, Long.MAX_VALUE / rowCount * 2));
         int neighborPercent = TestRows.drawElement(random, List.of(0, 5, 40));

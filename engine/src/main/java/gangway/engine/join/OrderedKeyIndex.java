@@ -17,6 +17,7 @@ import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.RowBuffer;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,7 +35,10 @@ final class OrderedKeyIndex {
     /** A smaller hash table stays in the CPU cache. */
     private static final int MIN_ROW_COUNT = 1 << 13;
 
-    /** There are between half as many and this many cells for each row, so 2 to 3% of evenly spread keys overflow. */
+    /** With fewer rows, the bitmap fits in the CPU cache anyway. */
+    private static final int MIN_COARSENED_ROW_COUNT = 1 << 16;
+
+    /** Unless fewer suffice, there are between half as many and this many cells for each row, so 2 to 3% of evenly spread keys overflow. */
     private static final int MAX_CELLS_PER_ROW = 32;
 
     private static final int MAX_ROW_COUNT = Integer.MAX_VALUE / MAX_CELLS_PER_ROW;
@@ -76,8 +80,9 @@ final class OrderedKeyIndex {
         }
         int column = keys.get(orderedKey).buildColumn();
         long span = requireNonNull(rows.getRange(column)).getSpan();
-        int shift =
-                Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(span, (long) MAX_CELLS_PER_ROW * rowCount));
+        int shift = Math.max(
+                computeShift(span, (long) MAX_CELLS_PER_ROW * rowCount),
+                Math.min(computeShift(span, rowCount / 2), findSeparatingShift(rows, column)));
         BitmapKeyIndex cells = KeyIndex.createBitmap(column, shift, rows, checkpoint);
         if (cells.getKeyCount() < rowCount / MAX_ROWS_PER_CELL) {
             return null;
@@ -86,6 +91,44 @@ final class OrderedKeyIndex {
                 Columns.selectTypes(layout.buildTypes(), JoinLayout.getColumns(keys, JoinKey::buildColumn));
         return new OrderedKeyIndex(keyWords, keyTypes, orderedKey, cells)
                 .storeKeys(KeyIndex.selectKeys(keys, rows), rowCount, checkpoint);
+    }
+
+    /** Returns the least shift that divides {@code span} into at most {@code cellCount} cells. */
+    private static int computeShift(long span, long cellCount) {
+        return Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(span, cellCount));
+    }
+
+    /**
+     * Returns the greatest shift that keeps the values of some batches apart. It is large if ids have a counter or a time in their
+     * upper bits, and the bitmap of such ids fits in the CPU cache.
+     */
+    private static int findSeparatingShift(BuildRows rows, int column) {
+        if (rows.getRowCount() < MIN_COARSENED_ROW_COUNT) {
+            return 0;
+        }
+        int shift = Long.SIZE;
+        for (long[] sample : readSortedSamples(rows, column, Batch.MAX_ROW_COUNT)) {
+            for (int index = 1; index < sample.length; index++) {
+                long differingBits = sample[index] ^ sample[index - 1];
+                shift = differingBits == 0
+                        ? shift
+                        : Math.min(shift, Long.SIZE - 1 - Long.numberOfLeadingZeros(differingBits));
+            }
+        }
+        return shift;
+    }
+
+    /** Returns up to {@code maxLength} adjacent values from each of a few batches. */
+    private static List<long[]> readSortedSamples(BuildRows rows, int column, int maxLength) {
+        List<Batch> batches = rows.selectColumns(column);
+        List<long[]> samples = new ArrayList<>();
+        for (int index = 0; index < SAMPLED_BATCH_COUNT; index++) {
+            Batch batch = batches.get((int) ((2L * index + 1) * batches.size() / (2 * SAMPLED_BATCH_COUNT)));
+            samples.add(
+                    Arrays.copyOf(((LongVector) batch.getColumn(0)).values(), Math.min(maxLength, batch.rowCount())));
+            Arrays.sort(samples.getLast());
+        }
+        return samples;
     }
 
     /** Returns the index of the ordered key whose adjacent rows differ most often, or -1. */
@@ -110,14 +153,9 @@ final class OrderedKeyIndex {
      */
     private static int countOrderedValues(BuildRows rows, int column) {
         long maxSpan = requireNonNull(rows.getRange(column)).getSpan() >>> 2;
-        List<Batch> batches = rows.selectColumns(column);
         int narrowCount = 0;
         int valueCount = 0;
-        for (int index = 0; index < SAMPLED_BATCH_COUNT; index++) {
-            Batch batch = batches.get((int) ((2L * index + 1) * batches.size() / (2 * SAMPLED_BATCH_COUNT)));
-            long[] sample = Arrays.copyOf(
-                    ((LongVector) batch.getColumn(0)).values(), Math.min(SAMPLED_ROW_COUNT, batch.rowCount()));
-            Arrays.sort(sample);
+        for (long[] sample : readSortedSamples(rows, column, SAMPLED_ROW_COUNT)) {
             long middleSpan = sample[3 * sample.length / 4] - sample[sample.length / 4];
             narrowCount += Long.compareUnsigned(middleSpan, maxSpan) < 0 ? 1 : 0;
             for (int position = 0; position < sample.length; position++) {

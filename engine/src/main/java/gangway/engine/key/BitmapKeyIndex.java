@@ -16,7 +16,7 @@ import gangway.engine.vector.Prefetcher;
  * collision and no branch, and keys that are close in value are close in memory. Immutable.
  *
  * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words. With a
- * shift, the keys whose distances from the minimum differ only in that many low bits share a bit and an id.
+ * shift, the keys that differ only in that many low bits share a bit and an id.
  */
 public final class BitmapKeyIndex {
     /** At this density the bitmap takes 64 bytes per key, about twice as much as a hash table. */
@@ -38,12 +38,12 @@ public final class BitmapKeyIndex {
     }
 
     public BitmapKeyIndex(BatchReader rows, int keyColumn, long minimum, long maximum, int shift) {
-        this.minimum = minimum;
+        this.minimum = minimum >> shift << shift;
         this.shift = shift;
-        absentOffset = ((maximum - minimum) >>> shift) + 1;
+        absentOffset = ((maximum - this.minimum) >>> shift) + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
         for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-            setBits(words, minimum, shift, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
+            setBits(words, this.minimum, shift, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
         }
         keyCount = storeRanks(words);
     }
