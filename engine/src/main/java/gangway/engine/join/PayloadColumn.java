@@ -16,6 +16,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
+import gangway.engine.key.TextKeyEncoder;
 import gangway.engine.vector.Selections;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * the whole column, which for text is a dictionary, so that emitting text copies no bytes. Immutable.
  */
 final class PayloadColumn {
+    /** With this many rows for each entry of all dictionaries, merging equal entries costs less than it saves later operators. */
+    private static final int MIN_ROWS_PER_MERGED_ENTRY = 6;
+
     private final DataType type;
     /** Null if the batches hold numbers or text. */
     private final @Nullable Vector indexedValues;
@@ -35,6 +39,9 @@ final class PayloadColumn {
 
     /** For each batch, the code of its first row, or of the first entry of its dictionary. */
     private final int[] firstCodes;
+
+    /** Null, or the translation of those codes to {@link #dictionary}. */
+    private final int @Nullable [] codeByEntry;
 
     private final long retainedBytes;
 
@@ -49,15 +56,23 @@ final class PayloadColumn {
         List<Batch> batches = rows.selectColumns(columnIndex);
         this.type = type;
         firstCodes = new int[batches.size()];
-        dictionary =
+        Dictionary concatenated =
                 type.getRepresentation() == TypeKind.Representation.TEXT ? concatenateText(batches, firstCodes) : null;
+        boolean mergesEntries = concatenated != null
+                && firstCodes.length > 0
+                && firstCodes[firstCodes.length - 1] > 0
+                && concatenated.getSize() <= rows.getRowCount() / MIN_ROWS_PER_MERGED_ENTRY;
+        codeByEntry = mergesEntries ? new int[concatenated.getSize()] : null;
+        dictionary = codeByEntry == null ? concatenated : mergeEntries(concatenated, codeByEntry);
         if (dictionary != null
                 || rows.getRange(columnIndex) != null
                 || type.getRepresentation() == TypeKind.Representation.DOUBLE) {
             indexedValues = null;
             retainedBytes = dictionary == null
                     ? 0
-                    : dictionary.getEntries().bytes().length + (long) Integer.BYTES * dictionary.getSize();
+                    : dictionary.getEntries().bytes().length
+                            + (long) Integer.BYTES
+                                    * (dictionary.getSize() + (codeByEntry == null ? 0 : codeByEntry.length));
             return;
         }
         Arrays.setAll(firstCodes, rows::getFirstRow);
@@ -105,6 +120,22 @@ final class PayloadColumn {
         return new Dictionary(new TextVector(bytes, offsets, null), offsets.length - 1);
     }
 
+    /** Returns the distinct entries of {@code source}, and fills {@code codeByEntry}. */
+    private static Dictionary mergeEntries(Dictionary source, int[] codeByEntry) {
+        TextKeyEncoder encoder = new TextKeyEncoder();
+        for (int start = 0; start < codeByEntry.length; start += Batch.MAX_ROW_COUNT) {
+            int count = Math.min(Batch.MAX_ROW_COUNT, codeByEntry.length - start);
+            int[] offsets = Arrays.copyOfRange(source.getEntries().offsets(), start, start + count + 1);
+            long[] codes = encoder.encodeValues(
+                            new TextVector(source.getEntries().bytes(), offsets, null), count)
+                    .values();
+            for (int index = 0; index < count; index++) {
+                codeByEntry[start + index] = (int) codes[index];
+            }
+        }
+        return encoder.getDictionary();
+    }
+
     long getRetainedBytes() {
         return retainedBytes;
     }
@@ -116,6 +147,9 @@ final class PayloadColumn {
             long firstCode = firstCodes[batchIndex];
             for (int index = 0; index < count; index++) {
                 buffer[index] = firstCode + indexes[index];
+            }
+            for (int index = 0; codeByEntry != null && index < count; index++) {
+                buffer[index] = codeByEntry[(int) buffer[index]];
             }
         } else if (values instanceof DoubleVector doubles) {
             for (int index = 0; index < count; index++) {

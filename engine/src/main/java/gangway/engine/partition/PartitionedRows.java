@@ -242,7 +242,10 @@ public final class PartitionedRows {
 
         private void appendBatch(Batch batch) {
             if (buffers.length == 1) {
-                buffers[0].appendRows(batch, null, 0, batch.rowCount());
+                // Rows with a key are divided again if there are many, and few rows do not pay for a table of their
+                // strings.
+                boolean encodesText = keyColumns.length == 0 && rowCount.get() > MAX_UNPARTITIONED_ROW_COUNT;
+                buffers[0].appendRows(encodesText ? encodeText(batch) : batch, null, 0, batch.rowCount());
             } else {
                 int[] selection = groupRows(batch);
                 Batch encoded = encodeText(batch);

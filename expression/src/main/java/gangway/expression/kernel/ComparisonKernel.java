@@ -1,5 +1,6 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
 import gangway.columnar.Dictionary;
@@ -29,7 +30,15 @@ public final class ComparisonKernel implements Kernel {
     private final KernelBuffers buffers = new KernelBuffers();
     private final KernelBuffers leftBuffers = new KernelBuffers();
     private final KernelBuffers rightBuffers = new KernelBuffers();
+    private final EntryKeys leftEntries = new EntryKeys();
+    private final EntryKeys rightEntries = new EntryKeys();
     private @Nullable Kernel decimalKernel;
+
+    /** The keys of the entries of one operand's latest dictionary. */
+    private static final class EntryKeys {
+        long dictionaryId = Dictionary.NO_ID;
+        long[] keys = {};
+    }
 
     public ComparisonKernel(ComparisonOperator operator, DataType leftType, DataType rightType) {
         this.operator = operator;
@@ -103,8 +112,8 @@ public final class ComparisonKernel implements Kernel {
 
     /** Compares a few bytes of all rows without a branch, and then the rows that those leave undecided. */
     private void compareText(Vector leftText, Vector rightText, long[] results, int rowCount) {
-        long[] leftKeys = computeKeys(leftText, rowCount, leftBuffers.getLongs(rowCount), results);
-        long[] rightKeys = computeKeys(rightText, rowCount, rightBuffers.getLongs(rowCount), results);
+        long[] leftKeys = computeKeys(leftText, rowCount, leftBuffers.getLongs(rowCount), leftEntries);
+        long[] rightKeys = computeKeys(rightText, rowCount, rightBuffers.getLongs(rowCount), rightEntries);
         compareLongs(leftKeys, rightKeys, results, rowCount);
         TextRows left = TextRows.of(leftText);
         TextRows right = TextRows.of(rightText);
@@ -121,10 +130,15 @@ public final class ComparisonKernel implements Kernel {
         }
     }
 
-    private long[] computeKeys(Vector text, int rowCount, long[] keys, long[] entryKeys) {
+    private long[] computeKeys(Vector text, int rowCount, long[] keys, EntryKeys entries) {
         if (text instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] _)
-                && dictionary.getSize() <= rowCount / 2) {
-            long[] keysByCode = computeKeys(dictionary.getEntries(), dictionary.getSize(), entryKeys, keys);
+                && dictionary.getSize() <= rowCount) {
+            if (entries.dictionaryId != dictionary.getId()) {
+                entries.dictionaryId = dictionary.getId();
+                entries.keys = Buffers.ensureCapacity(entries.keys, dictionary.getSize());
+                computeKeys(dictionary.getEntries(), dictionary.getSize(), entries.keys, entries);
+            }
+            long[] keysByCode = entries.keys;
             if (dictionary.getSize() == 1) {
                 Arrays.fill(keys, 0, rowCount, keysByCode[0]);
             } else {
