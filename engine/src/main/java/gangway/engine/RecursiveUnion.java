@@ -97,10 +97,7 @@ final class RecursiveUnion {
         do {
             PartitionedRows newRows = createRows(types);
             for (Step step : planner.apply(term, _ -> new Collector(rowFilter, newRows.createWriter(), output))) {
-                Step.SharedWork work = step.start(driver);
-                if (work != null) {
-                    work.runShare(driver);
-                }
+                step.runAlone(driver);
             }
             newRows.finishWriting();
             workTable.releasePartition(0);

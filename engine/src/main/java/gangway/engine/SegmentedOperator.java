@@ -138,10 +138,7 @@ final class SegmentedOperator extends StreamingOperator {
     private void finishSegment() {
         collector.finish();
         for (Step step : operation == null ? List.<Step>of() : operation.outputSteps()) {
-            Step.SharedWork work = step.start(driver);
-            if (work != null) {
-                work.runShare(driver);
-            }
+            step.runAlone(driver);
         }
         operation = null;
         collector = new Pipeline(this::startSegment, driver);

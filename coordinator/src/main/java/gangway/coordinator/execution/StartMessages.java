@@ -1,5 +1,7 @@
 package gangway.coordinator.execution;
 
+import gangway.rpc.query.HistoryScan;
+import gangway.plan.catalog.Distribution;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -211,13 +213,17 @@ final class StartMessages {
             }
             boolean isCacheable =
                     table.definition().isReplicated() || table.writes().getRowCount() <= MAX_CACHED_TABLE_ROW_COUNT;
+            HistoryScan history = specification.findHistoryScan(scan.tableId());
+            Distribution distribution = table.definition().distribution();
             scans.add(new TaskAssignment.ShardScan(
                     scan.scanId(),
                     scan.shards(),
                     writeIds,
                     isCacheable,
                     /* deletingWriteIds= */ null,
-                    specification.findHistoryScan(scan.tableId())));
+                    history,
+                    table.definition().getShardCount(),
+                    history == null && distribution.getHotKeys().isEmpty() ? distribution.listShardColumnIds() : List.of()));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());

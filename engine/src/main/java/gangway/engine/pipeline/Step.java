@@ -21,6 +21,14 @@ public interface Step {
         };
     }
 
+    /** Runs the whole step on {@code driver}. */
+    default void runAlone(Driver driver) {
+        SharedWork work = start(driver);
+        if (work != null) {
+            work.runShare(driver);
+        }
+    }
+
     /** Runs on exactly one driver. Returns the work to share, or null if the step is complete. */
     @Nullable
     SharedWork start(Driver driver);

@@ -41,9 +41,11 @@ final class ScanSource implements BatchSource {
     private final long queueBytes;
     private final long cursorBytes;
     private final TableScan scan;
-    private final ScanAssignment scannedShards;
+    
     private final List<ScanCursor> cursors = new ArrayList<>();
     private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
+    private int cursorCount;
+    private long finishedRowCount;
 
     ScanSource(
             SegmentStore store,
@@ -76,7 +78,7 @@ final class ScanSource implements BatchSource {
                                 node.domains(),
                                 domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))),
                         selectVisibility(assignment.history()));
-        scannedShards = new ScanAssignment(node.scanId(), node.tableId(), assignment.shards());
+        
     }
 
     @Override
@@ -98,25 +100,31 @@ final class ScanSource implements BatchSource {
         keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {
             cursors.add(cursor);
+            cursorCount++;
         }
         Runnable checkpoint = driver::checkpoint;
         return () -> cursor.readBatch(checkpoint);
     }
 
+    /** Frees the buffers of the cursors, which the task may outlast by far. */
+    @Override
+    public synchronized void finishReading() {
+        finishedRowCount = getScannedRowCount();
+        cursors.clear();
+    }
+
     /** Ends the scan. */
     synchronized void releaseMemory() {
-        long reservedBytes = queueBytes + cursorBytes * cursors.size();
+        long reservedBytes = queueBytes + cursorBytes * cursorCount;
         if (reservedBytes > 0) {
             memory.release(reservedBytes);
         }
     }
 
-    ScanAssignment getScannedShards() {
-        return scannedShards;
-    }
+    
 
     synchronized long getScannedRowCount() {
-        long rowCount = 0;
+        long rowCount = finishedRowCount;
         for (ScanCursor cursor : cursors) {
             rowCount += cursor.getScannedRowCount();
         }

@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import gangway.engine.context.ScannedShards;
+import java.util.BitSet;
 import com.google.common.collect.Iterables;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
@@ -25,15 +27,18 @@ import org.jspecify.annotations.Nullable;
  * for them and the worker has cores and heap for them. Thread-safe.
  */
 public final class TaskRunner implements TaskContext {
+    /** A group of shards with less work has small tables anyway, and would not pay for its own operators. */
+    private static final long MIN_SHARD_GROUP_NANOS = 1_500_000;
+
     private final QueryContext query;
     private final TaskAssignment assignment;
     private final QueryExchanges exchanges;
     private final ExchangeOutput output;
     private final TaskServices services;
     private final long startNanos = System.nanoTime();
-    private final List<ScanSource> scans = new ArrayList<>();
+    private final TaskScans scans;
     private final LongAdder writtenBytes = new LongAdder();
-    private final List<ScanAssignment> skippedScans = new ArrayList<>();
+    
     private @Nullable TaskExecution execution;
     private TaskReport.@Nullable Write write;
     private int startedDriverCount = 1;
@@ -46,6 +51,7 @@ public final class TaskRunner implements TaskContext {
         this.assignment = assignment;
         this.exchanges = exchanges;
         this.services = services;
+        scans = new TaskScans(query, assignment, services);
         output = exchanges.getOutput(assignment.stageId());
     }
 
@@ -81,7 +87,7 @@ public final class TaskRunner implements TaskContext {
         }
         if (recordExit(driver)) {
             onExited.accept(createReport());
-            scans.forEach(ScanSource::releaseMemory);
+            scans.releaseMemory();
             if (execution != null) {
                 execution.close();
             }
@@ -91,7 +97,7 @@ public final class TaskRunner implements TaskContext {
     @Override
     public BatchSource openSource(PlanNode leaf) {
         return switch (leaf) {
-            case PlanNode.TableScan scan -> openScan(scan);
+            case PlanNode.TableScan scan -> scans.openScan(scan, scans.getShards(scan));
             case PlanNode.ExchangeSource source -> new ExchangeSource(exchanges.getInput(source.sourceStageId()));
             case PlanNode.ClientInput _ -> new ExchangeSource(exchanges.getInput(StreamId.CLIENT_INPUT));
             default -> throw new IllegalArgumentException("a worker has no source for " + leaf);
@@ -132,8 +138,7 @@ public final class TaskRunner implements TaskContext {
     /** Starts another driver if the task may have one. Called by a running driver of this task. */
     void addDriver() {
         synchronized (this) {
-            if (exitedDriverCount > 0
-                    || !getDriverLimit().canAddDriver()
+            if (exitedDriverCount > 0 || !getDriverLimit().canAddDriver()
                     || startedDriverCount
                             >= Math.min(
                                     assignment.threadCount(),
@@ -157,30 +162,31 @@ public final class TaskRunner implements TaskContext {
 
     @Override
     public @Nullable BuildCache findBuildCache(PlanNode.TableScan scan) {
-        TaskAssignment.ShardScan shards = getShards(scan);
-        return shards.isCacheable()
-                ? services.dimensionCache().openVersion(scan.tableId(), shards.shards(), shards.writeIds())
-                : null;
+        return scans.findBuildCache(scan, scans.getShards(scan));
     }
 
     @Override
-    public synchronized BatchSource skipScan(PlanNode.TableScan scan) {
-        skippedScans.add(new ScanAssignment(
-                scan.scanId(), scan.tableId(), getShards(scan).shards()));
+    public BatchSource skipScan(PlanNode.TableScan scan) {
+        scans.recordShards(scan, scans.getShards(scan));
         return TaskContext.super.skipScan(scan);
     }
 
-    private TaskAssignment.ShardScan getShards(PlanNode.TableScan scan) {
-        return Iterables.find(assignment.scans(), shards -> shards.scanId() == scan.scanId());
+    @Override
+    public ScannedShards findShards(PlanNode.TableScan scan) {
+        TaskAssignment.ShardScan shards = scans.getShards(scan);
+        return new ScannedShards(shards.shards(), shards.shardCount(), shards.keyColumnIds());
     }
 
-    private ScanSource openScan(PlanNode.TableScan node) {
-        ScanSource scan = new ScanSource(
-                services.store(), query.getMemoryQuota(), node, getShards(node), assignment.isCompaction());
-        synchronized (this) {
-            scans.add(scan);
-        }
-        return scan;
+    /** A group runs on one driver, so with fewer groups than threads the task would take longer. */
+    @Override
+    public int chooseShardGroupCount(int shardCount) {
+        int groupCount = (int) Math.min(shardCount, assignment.estimatedCpuNanos() / MIN_SHARD_GROUP_NANOS);
+        return groupCount < assignment.threadCount() ? 1 : groupCount;
+    }
+
+    @Override
+    public TaskContext selectShards(BitSet shards) {
+        return scans.selectShards(this, shards);
     }
 
     private synchronized boolean recordExit(DriverThread driver) {
@@ -190,23 +196,16 @@ public final class TaskRunner implements TaskContext {
 
     /** Returns the counters so far. They are exact once the last driver has exited. */
     public synchronized TaskReport createReport() {
-        long scannedRowCount = 0;
-        List<ScanAssignment> scannedShards = new ArrayList<>(skippedScans);
-        for (ScanSource scan : scans) {
-            scannedRowCount += scan.getScannedRowCount();
-            scannedShards.add(scan.getScannedShards());
-        }
+        
         return new TaskReport(
                 assignment.stageId(),
                 startedDriverCount,
                 cpuNanos,
-                System.nanoTime() - startNanos,
-                scannedRowCount,
+                System.nanoTime() - startNanos, scans.countScannedRows(),
                 output.getRowCount(),
                 output.getSentBytes() + writtenBytes.sum(),
                 execution == null ? 0 : execution.getSpilledBytes(),
-                scannedShards,
-                write,
+                scans.listCoveredShards(), write,
                 execution == null ? List.of() : execution.getOperatorStatistics());
     }
 }
