@@ -84,7 +84,7 @@ A sampling profiler on 50 workers, in the eighth close at scale 4 and the third 
 
 ## Every close
 
-Cells are the time to finish / p99 / repeated attempts, in the order of the runs. No query failed unless a cell says so.
+The cluster was held for 46 minutes, or 368 core-hours. Cells are the time to finish / p99 / repeated attempts, in the order of the runs. No query failed unless a cell says so.
 
 | Workload | Main | 0.5.0 |
 |---|---|---|
@@ -129,6 +129,25 @@ The power loss took 1.4 times the close before it, which is within the spread of
 7. **Compilers.** 400 JVMs need 2,789 s in the cold close at scale 4, and 762, 536, 444 and, in the tenth, 132 s. Cold drivers also need twice the time.
 
 Planning, start messages, results, disks and the control nodes do not matter yet.
+
+## A collapse without a fault
+
+f766f2dd then ran at scale 25 on the same machines, after a new load. Among other changes, it blames a silent host sooner, and shrinks the send window only while the host loses packets.
+
+| Close | Time to finish | p99 | GB sent | Repeated attempts |
+|---|---|---|---|---|
+| Cold | 79.8 | 59.8 | 495 | 125 |
+| Second | 94.1 | 77.9 | 709 | 301 |
+| Third | **Stopped after 220 s**: 77 queries had timed out after 200 s, and 27 still ran | | | over 1,900 |
+
+The managers heard every worker throughout, and no answer of the first two closes was wrong. With three closes each on noisy machines, it is not proven that 2843fa60 is safe from this.
+
+- **18 of 55 verdicts on whole hosts were on starved machines.** With a quarter or more of its cores taken, such a machine received about 130 MB/s and sent only 3 to 14, again and again for minutes.
+  Each sender's window is small, but nothing limits what 392 senders together send to one host.
+- **The other 37 were on machines that had been sending 65 to 260 MB/s.** 2843fa60 had three verdicts on whole hosts in its first two closes at this scale, all on starved machines. Probably a starved machine's workers report their peers, and the
+  delay after false alarms hides the links that would have blamed the reporters. That is from reading `HealthAggregator`.
+- **A verdict costs too much.** An attempt waits for an eighth of its age, but at most 3 s. One verdict thus discards about 100 shuffles that have run for up to 30 s, and their restart saturates the links again.
+- **Long false alarms cause no backoff.** A verdict that lasts 3 s counts as a real outage, so it does not delay the next.
 
 ## Other hard cases
 

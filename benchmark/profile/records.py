@@ -48,7 +48,7 @@ class Query:
 
     template: str
     width_class: str
-    is_correct: bool
+    has_failed: bool
     submit_time: float
     finish_time: float
     ticket: dict[str, str] = field(default_factory=dict)
@@ -102,9 +102,9 @@ class Close:
                 continue
             event = {name: value.strip('"') for name, value in LOG_FIELD.findall(line)}
             query = queries_by_ticket.get(event.get("ticket_id", ""))
-            if event["message"] == "Worker activity":
+            if event["message"] == "Worker activity" and event["worker"] == path.stem:
                 counters = {name: int(value) for name, value in event.items() if name.endswith("_ms")}
-                self.activities[path.stem].add_sample(parse_time(event), counters)
+                self.activities[event["worker"]].add_sample(parse_time(event), counters)
             elif event["message"] == "Stage finished" and query:
                 query.stages.append(event)
             elif event["message"] == "Query ended" and query:
@@ -124,7 +124,6 @@ def read_lines(path: Path) -> Iterator[str]:
 
 def read_queries(directory: Path) -> list[Query]:
     """A query gets the earliest unassigned ticket with its team and text."""
-    trace = [json.loads(line) for line in read_lines(directory / "trace.jsonl")]
     tickets = defaultdict(list)
     for ticket in sorted(
         csv.DictReader(read_lines(directory / "tickets.csv")), key=lambda row: -float(row["submitted"])
@@ -134,12 +133,11 @@ def read_queries(directory: Path) -> list[Query]:
     for result in sorted(
         map(json.loads, read_lines(directory / "history.jsonl")), key=lambda row: row["submit_epoch_ms"]
     ):
-        entry = trace[result["line"] - 1]
-        candidates = tickets[entry["team"], entry["sql"][:TICKET_SQL_LENGTH]]
+        candidates = tickets[result["team"], result["sql"][:TICKET_SQL_LENGTH]]
         submit_time = result["submit_epoch_ms"] / 1000
         finish_time = submit_time + result["latency_ms"] / 1000
         ticket = candidates.pop() if candidates else {}
         queries.append(
-            Query(entry["template"], entry["class"], result["outcome"] == "correct", submit_time, finish_time, ticket)
+            Query(result["template"], result["class"], result["has_failed"], submit_time, finish_time, ticket)
         )
     return queries

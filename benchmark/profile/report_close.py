@@ -91,7 +91,7 @@ def print_requests(close: Close) -> None:
         rows.append(
             [
                 name,
-                sum(not query.is_correct for query in queries),
+                sum(query.has_failed for query in queries),
                 *compute_percentiles(query.finish_time - close.start for query in queries),
                 *compute_percentiles((query.finish_time - query.submit_time for query in queries), (50, 99)),
                 *("{:.2f} / {:.2f}".format(*compute_percentiles(part, (50, 99))) for part in zip(*splits, strict=True)),
@@ -161,7 +161,7 @@ def print_machines(close: Close) -> None:
     print_table(
         "The workers' hosts",
         ["", "until 90% of hosts finish", "whole close"],
-        ([name, columns[0].get(name), value] for name, value in columns[1].items()),
+        ([name, columns[0].get(name, ""), value] for name, value in columns[1].items()),
     )
 
 
@@ -351,15 +351,15 @@ def print_events(close: Close) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--close-directory", type=Path, required=True, help="has trace.jsonl, history.jsonl and tickets.csv"
-    )
+    parser.add_argument("--close-directory", type=Path, required=True, help="the output of bin/replay-close")
     parser.add_argument(
         "--log-directory", type=Path, required=True, help="has each NAME.log and host.jsonl, at any depth"
     )
     parser.add_argument("--name-prefix", default="", help="selects one of several clusters on the same hosts")
     arguments = parser.parse_args()
     close = Close(arguments.close_directory, arguments.log_directory, arguments.name_prefix)
+    if not close.list_nodes("worker"):
+        parser.error(f"no host.jsonl in {arguments.log_directory} has a sample of a worker from the time of the close")
     print(f"# {arguments.close_directory.name}: {len(close.queries)} queries in {close.end - close.start:.1f} s")
     for print_section in (
         print_requests,

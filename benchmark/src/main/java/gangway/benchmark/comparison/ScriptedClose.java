@@ -1,7 +1,9 @@
 package gangway.benchmark.comparison;
 
 import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.ProgressListener;
 import gangway.benchmark.QueryResult;
+import gangway.benchmark.monthend.AnswerChecker;
 import gangway.benchmark.monthend.TraceQuery;
 import gangway.benchmark.monthend.WidthClass;
 import java.io.IOException;
@@ -18,8 +20,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBConnection;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A close whose schema, Parquet data and traces a script in {@code benchmark/workloads} writes to {@code directory}. */
@@ -54,7 +58,21 @@ record ScriptedClose(Path directory) {
                 .measureClose(name, EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL, SystemName.TRINO)));
     }
 
-    private List<TraceQuery> readTrace(String fileName) throws IOException {
+    /** Runs {@code trace} directly on the Parquet files, which need not fit in memory. */
+    AnswerChecker computeAnswers(List<TraceQuery> trace)
+            throws IOException, SQLException, ExecutionException, InterruptedException {
+        Matcher table = CREATE_TABLE.matcher(Files.readString(directory.resolve("schema.sql")));
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            while (table.find()) {
+                statement.execute("CREATE VIEW %s AS FROM %s".formatted(table.group(1), formatSource(table.group(1))));
+            }
+            return AnswerChecker.queryAnswers(
+                    connection.unwrap(DuckDBConnection.class), trace, ProgressListener.SILENT);
+        }
+    }
+
+    List<TraceQuery> readTrace(String fileName) throws IOException {
         return Files.readAllLines(directory.resolve(fileName)).stream()
                 .map(JsonMapper.shared()::readTree)
                 .map(query -> new TraceQuery(
@@ -72,8 +90,7 @@ record ScriptedClose(Path directory) {
         Matcher table = CREATE_TABLE.matcher(Files.readString(directory.resolve("schema.sql")));
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
             while (table.find()) {
-                Path path = directory.resolve("data", table.group(1));
-                String source = quoteLiteral(path + (Files.isDirectory(path) ? "/*" : "") + ".parquet");
+                String source = formatSource(table.group(1));
                 Number rowCount = (Number)
                         Objects.requireNonNull(QueryResult.executeQuery(connection, "SELECT count(*) FROM " + source)
                                 .rows()
@@ -88,6 +105,11 @@ record ScriptedClose(Path directory) {
             }
         }
         return new Dataset(directory, tables);
+    }
+
+    private String formatSource(String tableName) {
+        Path path = directory.resolve("data", tableName);
+        return quoteLiteral(path + (Files.isDirectory(path) ? "/*" : "") + ".parquet");
     }
 
     private void writePart(String source, int partIndex, Writer output) throws IOException {

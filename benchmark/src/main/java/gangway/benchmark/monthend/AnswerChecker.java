@@ -33,18 +33,25 @@ public final class AnswerChecker {
             throws SQLException, ExecutionException, InterruptedException {
         try (DuckDBConnection database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:;threads=1")) {
             TableLoader.DUCKDB.loadTables(database::duplicate, tables, listener);
-            List<Callable<Map.Entry<String, QueryResult>>> tasks = new ArrayList<>();
-            trace.stream()
-                    .map(TraceQuery::sql)
-                    .distinct()
-                    .forEach(sql -> tasks.add(() -> {
-                        try (Connection connection = database.duplicate()) {
-                            return Map.entry(sql, QueryResult.executeQuery(connection, sql));
-                        }
-                    }));
-            return new AnswerChecker(
-                    ImmutableMap.copyOf(ParallelTasks.runTasks("Computing expected answers", tasks, listener)));
+            return queryAnswers(database, trace, listener);
         }
+    }
+
+    /** Runs {@code trace} on {@code database}, which has the tables. */
+    public static AnswerChecker queryAnswers(
+            DuckDBConnection database, List<TraceQuery> trace, ProgressListener listener)
+            throws ExecutionException, InterruptedException {
+        List<Callable<Map.Entry<String, QueryResult>>> tasks = new ArrayList<>();
+        trace.stream()
+                .map(TraceQuery::sql)
+                .distinct()
+                .forEach(sql -> tasks.add(() -> {
+                    try (Connection connection = database.duplicate()) {
+                        return Map.entry(sql, QueryResult.executeQuery(connection, sql));
+                    }
+                }));
+        return new AnswerChecker(
+                ImmutableMap.copyOf(ParallelTasks.runTasks("Computing expected answers", tasks, listener)));
     }
 
     /** Takes the answers from a replay on DuckDB. */

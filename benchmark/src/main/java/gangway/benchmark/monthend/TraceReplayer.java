@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Replays a trace with one connection per client. All connections are open before the clock starts. */
 public final class TraceReplayer {
+    public static final String CONNECTION_STEP = "Connecting clients";
+
     public interface ClientConnector {
         Connection openConnection(int client, String team) throws SQLException;
     }
@@ -47,7 +49,7 @@ public final class TraceReplayer {
                     return client;
                 }));
         try {
-            ParallelTasks.runTasks("Connecting clients", connectTasks, listener);
+            ParallelTasks.runTasks(CONNECTION_STEP, connectTasks, listener);
             return replayOnExecutor(
                     trace,
                     query -> QueryResult.executeQuery(requireNonNull(connections.get(query.client())), query.sql()),

@@ -53,12 +53,12 @@ public final class WorkerActivity {
         }
     }
 
-    /** Logs the totals since the start at level DEBUG. */
-    public void logTotals() {
+    /** Logs the totals since the start at level DEBUG. The name tells this worker from those of the warm-up. */
+    public void logTotals(String workerName) {
         if (!LOG.isDebugEnabled()) {
             return;
         }
-        LoggingEventBuilder event = LOG.atDebug();
+        LoggingEventBuilder event = LOG.atDebug().addKeyValue("worker", workerName);
         for (State state : STATES) {
             String name = state.name().toLowerCase(Locale.ROOT);
             event = event.addKeyValue(name + "_ms", getWorkerMillis(state));

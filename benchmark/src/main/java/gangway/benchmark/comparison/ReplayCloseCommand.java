@@ -1,0 +1,131 @@
+package gangway.benchmark.comparison;
+
+import gangway.benchmark.monthend.QueryOutcome;
+import gangway.benchmark.monthend.ReplayReport;
+import gangway.benchmark.monthend.TraceQuery;
+import gangway.benchmark.monthend.TraceReplayer;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Replays a scripted close on a running cluster, and writes the files that {@code report_close.py} reads. */
+@Command(
+        name = "bin/replay-close",
+        mixinStandardHelpOptions = true,
+        description = "Replays a close on a loaded cluster. All users log in with PGPASSWORD.")
+public final class ReplayCloseCommand implements Callable<Integer> {
+    private static final String TICKET_QUERY = """
+            SELECT ticket_id, team, attempt, worker_count, wait_ms, cpu_ms, sql, extract(epoch FROM submitted_at) AS submitted,
+                   extract(epoch FROM admitted_at) AS admitted, extract(epoch FROM finished_at) AS finished
+            FROM gangway.tickets WHERE submitted_at >= '%s'""";
+
+    @Option(names = "--workload", required = true, description = "The output directory of the workload's script.")
+    private Path workloadDirectory = Path.of("");
+
+    @Option(names = "--close-directory", required = true, description = "Receives the history and the tickets.")
+    private Path closeDirectory = Path.of("");
+
+    @Option(
+            names = "--coordinators",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "SQL addresses.")
+    private List<String> coordinators = new ArrayList<>();
+
+    @Option(names = "--check-interval", description = "Compare one answer in this many with DuckDB's. Default: 10.")
+    private int checkInterval = 10;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new ReplayCloseCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        if (checkInterval < 1) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this), "--check-interval must be at least 1, got " + checkInterval);
+        }
+        ScriptedClose close = new ScriptedClose(workloadDirectory);
+        List<TraceQuery> trace = close.readTrace("trace.jsonl");
+        Files.createDirectories(closeDirectory);
+        Instant connectTime = Instant.now();
+        AtomicReference<Instant> startTime = new AtomicReference<>(connectTime);
+        List<QueryOutcome> outcomes = TraceReplayer.replayTrace(trace, this::openConnection, (step, _, _) -> {
+            // The replay's clock starts directly after the last connection has opened.
+            if (step.equals(TraceReplayer.CONNECTION_STEP)) {
+                startTime.set(Instant.now());
+            }
+        });
+        writeTickets(connectTime);
+        writeHistory(outcomes, Objects.requireNonNull(startTime.get()));
+        List<QueryOutcome> sample = IntStream.range(0, outcomes.size())
+                .filter(index ->
+                        index % checkInterval == 0 || outcomes.get(index).error() != null)
+                .mapToObj(outcomes::get)
+                .toList();
+        ReplayReport checked = ReplayReport.checkOutcomes(
+                sample,
+                close.computeAnswers(sample.stream().map(QueryOutcome::query).toList()));
+        System.out.println(new ReplayReport(outcomes, checked.wrongAnswers(), checked.errors()).formatSummary());
+        System.out.printf(
+                "%,d answers were compared with DuckDB's; the others count as correct%n",
+                sample.size() - checked.errors().size());
+        return checked.isCorrect() ? 0 : 1;
+    }
+
+    private Connection openConnection(int client, String user) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s/gangway".formatted(coordinators.get(client % coordinators.size())),
+                user,
+                Objects.requireNonNullElse(System.getenv("PGPASSWORD"), ""));
+    }
+
+    private void writeHistory(List<QueryOutcome> outcomes, Instant startTime) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (QueryOutcome outcome : outcomes) {
+            TraceQuery query = outcome.query();
+            lines.add(JsonMapper.shared()
+                    .writeValueAsString(Map.of(
+                            "team", query.team(),
+                            "class", query.widthClass().name().toLowerCase(Locale.ROOT),
+                            "template", query.templateName(),
+                            "sql", query.sql(),
+                            "submit_epoch_ms",
+                                    startTime.plusNanos(outcome.submitNanos()).toEpochMilli(),
+                            "latency_ms", (outcome.finishNanos() - outcome.submitNanos()) / 1e6,
+                            "has_failed", outcome.error() != null)));
+        }
+        Files.write(closeDirectory.resolve("history.jsonl"), lines);
+    }
+
+    private void writeTickets(Instant minSubmitTime) throws IOException, SQLException {
+        try (Connection connection = openConnection(0, "admin");
+                Writer output = Files.newBufferedWriter(closeDirectory.resolve("tickets.csv"))) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut(
+                            "COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(TICKET_QUERY.formatted(minSubmitTime)),
+                            output);
+        }
+    }
+}
