@@ -142,7 +142,7 @@ f766f2dd then ran at scale 25 on the same machines, after a new load. Among othe
 
 The managers heard every worker throughout, and no answer of the first two closes was wrong. With three closes each on noisy machines, it is not proven that 2843fa60 is safe from this.
 
-- **18 of 55 verdicts on whole hosts were on starved machines.** With a quarter or more of its cores taken, such a machine received about 130 MB/s and sent only 3 to 14, again and again for minutes.
+- **18 of 55 verdicts on whole hosts were on starved machines.** With 24 to 62% of its cores taken, such a machine typically received 130 MB/s and sent only 3 to 14, again and again for minutes.
   Each sender's window is small, but nothing limits what 392 senders together send to one host.
 - **The other 37 were on machines that had been sending 65 to 260 MB/s.** 2843fa60 had three verdicts on whole hosts in its first two closes at this scale, all on starved machines. Probably a starved machine's workers report their peers, and the
   delay after false alarms hides the links that would have blamed the reporters. That is from reading `HealthAggregator`.

@@ -1,11 +1,11 @@
 package gangway.rpc.query;
 
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import gangway.plan.Partitioning;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +66,19 @@ public record TaskAssignment(
             List<Integer> keyColumnIds) {
         /** Returns the scan of those of its shards that are in {@code selectedShards}. */
         public ShardScan selectShards(BitSet selectedShards) {
-            int[] indexes = IntStream.range(0, shards.length).filter(index -> selectedShards.get(shards[index])).toArray();
+            int[] indexes = IntStream.range(0, shards.length)
+                    .filter(index -> selectedShards.get(shards[index]))
+                    .toArray();
             return new ShardScan(
                     scanId,
                     Arrays.stream(indexes).map(index -> shards[index]).toArray(),
                     Arrays.stream(indexes).mapToObj(writeIds::get).toList(),
                     isCacheable,
-                    deletingWriteIds == null ? null : Arrays.stream(indexes).mapToObj(deletingWriteIds::get).toList(),
+                    deletingWriteIds == null
+                            ? null
+                            : Arrays.stream(indexes)
+                                    .mapToObj(deletingWriteIds::get)
+                                    .toList(),
                     history,
                     shardCount,
                     keyColumnIds);

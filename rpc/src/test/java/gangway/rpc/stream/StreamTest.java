@@ -62,7 +62,7 @@ class StreamTest {
 
         @Override
         public void suspend(Reason reason) {
-            throw new IllegalStateException("suspended");
+            throw new IllegalStateException("suspended for " + reason);
         }
 
         @Override
@@ -103,7 +103,7 @@ class StreamTest {
     void suspendsFirstMessageBehindBacklogWithoutMemory() {
         assertThat(memory.tryReserve(980)).isTrue();
         hasBacklog = true;
-        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended for LINK");
 
         hasBacklog = false;
         drainListeners.forEach(Runnable::run);
@@ -115,7 +115,7 @@ class StreamTest {
     @Test
     void suspendsProducerUntilConsumerReturnsCredit() {
         addPages(4, 100);
-        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended for CREDIT");
 
         consumer.returnCredit(100);
         consumer.returnCredit(100);
@@ -131,7 +131,7 @@ class StreamTest {
     void suspendsProducerWithCreditWhileLinkHasBacklog() {
         hasBacklog = true;
         addPages(1, 100);
-        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended for LINK");
 
         hasBacklog = false;
         addPages(1, 100);
@@ -156,7 +156,7 @@ class StreamTest {
     void countsScheduledMessageAndAcceptsNoPageUntilItsTurn() {
         isPaced = true;
         addPages(1, 100);
-        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended for LINK");
         assertThat(sentData).isEmpty();
         assertThat(nodeMemory.getReservedBytes()).isEqualTo(100);
 
@@ -172,7 +172,7 @@ class StreamTest {
         isPaced = true;
         assertThat(memory.tryReserve(1000)).isTrue();
 
-        assertThatThrownBy(() -> addPages(1, 10)).hasMessage("suspended");
+        assertThatThrownBy(() -> addPages(1, 10)).hasMessage("suspended for LINK");
         assertThat(scheduledSends).hasSize(1);
     }
 
@@ -184,7 +184,7 @@ class StreamTest {
         producer.finish();
         producer.finish();
         assertThat(producer.isOpen()).isTrue();
-        assertThatThrownBy(() -> producer.awaitScheduledMessage(waiter)).hasMessage("suspended");
+        assertThatThrownBy(() -> producer.awaitScheduledMessage(waiter)).hasMessage("suspended for LINK");
 
         scheduledSends.forEach(Runnable::run);
         producer.awaitScheduledMessage(waiter);
