@@ -140,6 +140,10 @@ final class FakeCatalog implements RelationResolver, DataLayout {
         addRelation(table);
     }
 
+    List<TableDefinition> listTables() {
+        return tables.stream().map(StoredTable::definition).toList();
+    }
+
     void setReplicas(String tableName, int shard, int... workers) {
         getStoredTable(getTable(tableName).id()).replicas[shard] = workers;
     }

@@ -105,7 +105,44 @@ class ScaleOutTest {
             double maxSkew,
             long maxTaskMillis)
             throws IOException {
-        FakeCatalog catalog = FullClose.createCatalog(workerCount, scale, spreadsHotKeys);
+        Usage usage = planClose(FullClose.createCatalog(workerCount, scale, spreadsHotKeys));
+
+        assertThat(usage.taskCount).as("tasks").isLessThan(maxTaskCount);
+        assertThat(usage.streamCount).as("streams").isLessThan(maxStreamCount);
+        assertThat(usage.shuffledBytes / 1e9).as("gigabytes").isLessThan(maxGigabytes);
+        assertThat(usage.getBusiestOverMean()).as("skew").isLessThan(maxSkew);
+        assertThat(usage.maxTaskNanos / 1_000_000).as("longest task").isLessThan(maxTaskMillis);
+    }
+
+    /** Compares the placements that the managers choose with and without racks. */
+    @ParameterizedTest(name = "workers={0} racks={1} history={2}")
+    @CsvSource(textBlock = """
+            # workers, racks, history,     the most tasks and streams relative to a cluster without racks
+            400,       3,     NEW,         1.02
+            400,       10,    NEW,         1.02
+            400,       3,     RETURNED,    1.05
+            400,       10,    NAMED_LATER, 1.1
+            400,       3,     SCATTERED,   1.12
+            1000,      25,    NEW,         1.02
+            1000,      3,     NAMED_LATER, 1.1
+            """)
+    void costsLittleMoreWithRacks(int workerCount, int rackCount, RackLayout.History history, double maxRatio)
+            throws IOException {
+        Usage expected = planCloseInRacks(workerCount, 1, RackLayout.History.NONE);
+        Usage usage = planCloseInRacks(workerCount, rackCount, history);
+
+        assertThat((double) usage.taskCount).as("tasks").isLessThan(maxRatio * (double) expected.taskCount);
+        assertThat((double) usage.streamCount).as("streams").isLessThan(maxRatio * (double) expected.streamCount);
+        assertThat(usage.getBusiestOverMean()).as("skew").isLessThan(1.4 * expected.getBusiestOverMean());
+    }
+
+    private Usage planCloseInRacks(int workerCount, int rackCount, RackLayout.History history) throws IOException {
+        FakeCatalog catalog = FullClose.createCatalog(workerCount, /* scale= */ 4, /* spreadsHotKeys= */ true);
+        RackLayout.placeTables(catalog, catalog.listTables(), rackCount, history);
+        return planClose(catalog);
+    }
+
+    private Usage planClose(FakeCatalog catalog) throws IOException {
         List<BoundQuery> queries = new ArrayList<>();
         for (FullClose.Query query : FullClose.readQueries()) {
             queries.addAll(Collections.nCopies(
@@ -119,10 +156,6 @@ class ScaleOutTest {
                     query, worker -> BASE_BACKLOG_NANOS + NANOS_PER_ROW * (double) usage.scannedRowCounts[worker]);
         }
 
-        assertThat(usage.taskCount).as("tasks").isLessThan(maxTaskCount);
-        assertThat(usage.streamCount).as("streams").isLessThan(maxStreamCount);
-        assertThat(usage.shuffledBytes / 1e9).as("gigabytes").isLessThan(maxGigabytes);
-        assertThat(usage.getBusiestOverMean()).as("skew").isLessThan(maxSkew);
-        assertThat(usage.maxTaskNanos / 1_000_000).as("longest task").isLessThan(maxTaskMillis);
+        return usage;
     }
 }

@@ -33,7 +33,9 @@ public record CopyPassPlanner(CopyPass pass) implements Function<ExecutionTarget
                 List.copyOf(Lists.transform(shards, pass::getScannedWriteIds)),
                 /* isCacheable= */ false,
                 pass.isDeletion() ? List.copyOf(Lists.transform(shards, pass.newWriteIdsByShard()::get)) : null,
-                /* history= */ null, /* shardCount= */ 0, /* keyColumnIds= */ List.of());
+                /* history= */ null,
+                /* shardCount= */ 0,
+                /* keyColumnIds= */ List.of());
     }
 
     /** The files are named after the table that gets them at the swap. */

@@ -3,6 +3,7 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.LeavingReplicas;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.PlanConstraints;
 import gangway.control.ticket.Demand;
@@ -55,6 +56,9 @@ final class PlanSelector {
 
     private int suspicionReplanCount;
     private boolean sharesThreads;
+
+    /** Set once a plan has become invalid, which the end of a move may have caused. */
+    private boolean avoidsLeavingReplicas;
 
     PlanSelector(QuerySpecification.DistributedWork work, QueryRequest request, ExecutionServices services) {
         this.work = work;
@@ -135,7 +139,7 @@ final class PlanSelector {
                 catalog.getMaxVectorThreads(team), controlPlane.getCatalog().getMaxVectorThreads(team));
         return work.planner()
                 .apply(new ExecutionTarget(
-                        catalog,
+                        avoidsLeavingReplicas ? LeavingReplicas.hideReplicas(catalog, avoidedWorkers) : catalog,
                         Math.min(maxThreadCount, work.maxThreadsPerWorker()),
                         avoidedWorkers,
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
@@ -210,6 +214,7 @@ final class PlanSelector {
     /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */
     private DistributedPlan selectValidPlan(Catalog catalog) {
         if (plan == null || !plan.isValid(catalog)) {
+            avoidsLeavingReplicas |= plan != null;
             return createPlan(catalog);
         }
         ResourceVector vector = plan.vector();

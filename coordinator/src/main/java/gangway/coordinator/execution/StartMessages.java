@@ -1,7 +1,5 @@
 package gangway.coordinator.execution;
 
-import gangway.rpc.query.HistoryScan;
-import gangway.plan.catalog.Distribution;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -22,9 +20,11 @@ import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
+import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.TaskAssignment;
@@ -223,7 +223,9 @@ final class StartMessages {
                     /* deletingWriteIds= */ null,
                     history,
                     table.definition().getShardCount(),
-                    history == null && distribution.getHotKeys().isEmpty() ? distribution.listShardColumnIds() : List.of()));
+                    history == null && distribution.getHotKeys().isEmpty()
+                            ? distribution.listShardColumnIds()
+                            : List.of()));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());

@@ -28,6 +28,9 @@ final class FaultInjector {
         if (faults.isEmpty()) {
             return;
         }
+        if (faults.contains(Fault.RACK_LOSS)) {
+            simulation.storageChecker.checkFilesExistOutside(workerWithFaultyDisk.rack);
+        }
         switch (loop.drawElement(faults)) {
             case LEADER_CRASH -> crashLeader();
             case MANAGER_CRASH -> crashNode(loop.drawElement(simulation.managers), drawOutageMillis());
@@ -118,7 +121,6 @@ final class FaultInjector {
         if (loop.drawBoolean(0.3)) {
             crashNode(loop.drawElement(simulation.coordinators), outageMillis);
         }
-        simulation.storageChecker.checkFilesExist();
         simulation.incrementCounter(Counter.LOST_RACKS);
     }
 

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +98,11 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
     }
 
     @Override
+    public boolean shouldDeferCopies() {
+        return loop.drawBoolean(0.2);
+    }
+
+    @Override
     public void quarantineFile(FileId file) {
         throw new IllegalStateException("no forced recovery has lost " + file);
     }
@@ -110,9 +114,9 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
         files.remove(file);
     }
 
-    /** Workers with adjacent indexes share a host, if they are in one rack. */
+    /** Two workers without a rack share a host. */
     private String getHost() {
-        return Objects.toString(rack, "") + "host-" + simulation.workers.indexOf(this) / (rack == null ? 2 : 4);
+        return rack == null ? "host-" + simulation.workers.indexOf(this) / 2 : name;
     }
 
     private Boot getBoot() {

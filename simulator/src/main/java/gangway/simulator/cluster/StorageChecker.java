@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ final class StorageChecker {
                     : write.shards().stream()
                             .mapToLong(file -> file.rowCount() - file.deletedRowCount())
                             .sum();
+            checkRackCount(write);
             simulation.incrementCounter(write.isCompaction() ? Counter.COMPACTIONS : Counter.COMMITTED_WRITES);
         }
         if (error == null || error.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
@@ -80,8 +82,22 @@ final class StorageChecker {
         damagedFiles.add(file);
     }
 
-    /** Checks that some disk still has each committed file. */
-    void checkFilesExist() {
+    /** In a scenario that loses racks, the only placement group is in two racks at all times. A compaction may skip shards. */
+    private void checkRackCount(CatalogChange.AppendWrite write) {
+        Scenario scenario = simulation.scenario;
+        if (scenario.faults().contains(Fault.RACK_LOSS)
+                && !scenario.changesLayout()
+                && !write.isCompaction()
+                && write.shards().stream()
+                        .anyMatch(file ->
+                                countRacks(file.durableWorkers().stream().map(simulation.getCatalog()::getWorker))
+                                        < 2)) {
+            throw new PromiseViolation("P6", "a write was confirmed in one rack: " + write.shards());
+        }
+    }
+
+    /** Checks that each committed file would survive the loss of {@code rack}. */
+    void checkFilesExistOutside(@Nullable String rack) {
         for (FileId file : listHistoryFiles()) {
             if (simulation.workers.stream().noneMatch(worker -> worker.files.contains(file))) {
                 throw new PromiseViolation("P6", "no worker has the history file " + file);
@@ -91,8 +107,10 @@ final class StorageChecker {
         for (int shard = 0; shard < shards.size(); shard++) {
             for (Segment segment : shards.get(shard).segments()) {
                 FileId file = new FileId(QueryModel.TABLE_ID, shard, segment.writeId());
-                if (simulation.workers.stream().noneMatch(worker -> worker.files.contains(file))) {
-                    throw new PromiseViolation("P6", "no worker has the committed file " + file);
+                if (simulation.workers.stream()
+                        .noneMatch(worker -> !Objects.equals(worker.rack, rack) && worker.files.contains(file))) {
+                    throw new PromiseViolation(
+                            "P6", "no worker outside %s has the committed file %s".formatted(rack, file));
                 }
             }
         }
@@ -117,6 +135,12 @@ final class StorageChecker {
         for (FileId file : start.readFiles()) {
             if (!worker.files.contains(file)
                     && !damagedFiles.contains(file)
+                    // A layout change reads its own open writes, which a lease expiry may have aborted.
+                    && !simulation
+                            .ledgerChecker
+                            .reference
+                            .listAbortedWriteIds(0)
+                            .contains(file.writeId())
                     && simulation.ledgerChecker.isLive(start.grant().grantIndex())) {
                 throw new PromiseViolation(
                         "P6",

@@ -144,6 +144,10 @@ enum PlantedBug {
                 createEdit("catalog/DurabilityRule", "countNamedRacks(all, MIN_DURABLE_COUNT)", "0");
             case PLACEMENT_IGNORES_RACKS ->
                 List.of(
+                        new Edit(
+                                "catalog/ReplicaRing",
+                                "interleaveDomains(rackOrder, FailureDomains::getRack)",
+                                "rackOrder"),
                         new Edit("catalog/FailureDomains", "isNewRack = countsRack", "isNewRack = false"),
                         new Edit("catalog/FailureDomains", "countRacks(replicas, Integer.MAX_VALUE) + ", ""));
             case COMMIT_WITHOUT_INTENT ->
