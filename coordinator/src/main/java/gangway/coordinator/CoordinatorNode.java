@@ -5,6 +5,7 @@ import gangway.control.protocol.ClusterStop;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.http.HttpApiServer;
+import gangway.coordinator.layout.HotKeyMonitor;
 import gangway.coordinator.layout.LayoutScheduler;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.pgwire.PostgresServer;
@@ -62,6 +63,8 @@ public final class CoordinatorNode implements AutoCloseable {
         LayoutScheduler layouts = new LayoutScheduler(queries);
         resources.register(layouts::close);
         queries.getTimer().schedulePeriodic(LayoutScheduler.CHECK_INTERVAL, layouts::startCheck);
+        resources.register(
+                Thread.startVirtualThread(new HotKeyMonitor(queries, stack.planner())::runChecks)::interrupt);
 
         warmUp.awaitClassLoading();
         if (WarmUpScript.IS_ENABLED) {

@@ -22,6 +22,7 @@ import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.PlanNodes;
 import gangway.planner.explain.PlanFormatter;
 import gangway.planner.scheduling.Schedule;
+import gangway.planner.spread.KeyUsage;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundPlan;
 import java.util.ArrayList;
@@ -61,6 +62,11 @@ public final class BoundQuery {
     /** Returns the past versions of tables that the statement reads. Every {@code DataLayout} for it must have them. */
     public List<PastTable> getPastTables() {
         return statement.getPastTables();
+    }
+
+    /** Records, in {@code usage}, the joins and windows for which a spread column would matter. */
+    public void recordKeyUses(KeyUsage usage) {
+        usage.addUses(plan.rowCountsByKeyUse());
     }
 
     /** Returns the key columns of a {@code MERGE}, or null for another write. */

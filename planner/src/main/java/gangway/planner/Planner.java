@@ -10,6 +10,7 @@ import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.scan.ShardPruner;
+import gangway.planner.spread.KeyUsage;
 import gangway.sql.analysis.AnalyzedStatement;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.syntax.NormalizedStatement;
@@ -36,6 +37,7 @@ public final class Planner implements AutoCloseable {
     private static final double COPY_ROW_COUNT = 1e12;
 
     private final PlanningPool pool = new PlanningPool();
+    private final KeyUsage keyUsage = new KeyUsage();
     private final LoadingCache<CacheKey, Variants<CachedStatement>> statements = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
             .<CacheKey, Variants<CachedStatement>>weigher((key, variants) -> ENTRY_OVERHEAD_CHARACTERS
@@ -105,6 +107,10 @@ public final class Planner implements AutoCloseable {
     private static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
         TableDefinition current = target.layout().findTable(table.id());
         return current != null && current.equals(table.applyDistribution(current.distribution())) ? current : table;
+    }
+
+    public KeyUsage getKeyUsage() {
+        return keyUsage;
     }
 
     /** Forgets all statements, whose analyses may retain literals. */

@@ -21,6 +21,7 @@ import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.spread.HotKeyMapBuilder;
 import gangway.planner.spread.KeyCounts;
+import gangway.planner.spread.SpreadPolicy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -69,7 +70,7 @@ final class FullClose {
     }
 
     private static void spreadHotKeys(FakeCatalog catalog, List<KeyCounts> tables) {
-        if (tables.stream().allMatch(counts -> counts.measureLargestShard() < 2)) {
+        if (tables.stream().noneMatch(counts -> SpreadPolicy.isSkewed(counts.shardRowCounts()))) {
             return;
         }
         HotKeyMap hotKeys = HotKeyMapBuilder.buildMap(tables);
@@ -123,20 +124,20 @@ final class FullClose {
         List<String> key = columns.get(keyIndex);
         long keyCount = parseCount(key.get(2), scale);
         double[] rowCounts = new double[shardCount];
-        Map<Long, Long> rowCountsByKeyHash = new HashMap<>();
+        Map<Long, Spread.KeyDescription> keysByHash = new HashMap<>();
         for (long rank = 1; rank <= keyCount; rank++) {
             long keyHash = hashKey(key.getFirst(), rank);
             double keyRowCount = (double) rowCount * Math.log1p(1.0 / (double) rank) / Math.log1p((double) keyCount);
             rowCounts[KeyHash.getPartition(keyHash, shardCount)] += keyRowCount;
             if (rank <= COUNTED_KEY_COUNT) {
-                rowCountsByKeyHash.put(keyHash, Math.round(keyRowCount));
+                keysByHash.put(keyHash, new Spread.KeyDescription("rank " + rank, Math.round(keyRowCount)));
             }
         }
         long[] shardRowCounts = Arrays.stream(rowCounts).mapToLong(Math::round).toArray();
         for (int shard = 0; shard < shardCount; shard++) {
             catalog.setShardRowCount(name, shard, shardRowCounts[shard]);
         }
-        return new KeyCounts(catalog.getTable(name), shardRowCounts, rowCountsByKeyHash);
+        return new KeyCounts(catalog.getTable(name), shardRowCounts, keysByHash);
     }
 
     private static ColumnStatistics parseStatistics(List<String> column, long rowCount, double scale) {

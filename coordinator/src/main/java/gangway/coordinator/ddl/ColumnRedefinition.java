@@ -15,6 +15,7 @@ import gangway.coordinator.state.SessionState;
 import gangway.expression.Expression;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.analysis.StoredTexts;
@@ -142,13 +143,18 @@ final class ColumnRedefinition {
     }
 
     static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
-        if (table.distribution()
-                .listShardColumnIds()
-                .contains(table.columns().get(columnIndex).id())) {
+        Spread spread = table.distribution().spread();
+        ColumnDefinition column = table.columns().get(columnIndex);
+        if (spread.mode() == Spread.Mode.FIXED_COLUMN && spread.columnId() == column.id()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "dropping or converting the distribution column \"%s\" is not supported"
-                            .formatted(table.columns().get(columnIndex).name()),
+                    "dropping or converting the spread column \"%s\" is not supported".formatted(column.name()),
+                    "First run ALTER TABLE ... SET (spread_by = 'auto').");
+        }
+        if (table.getDistributionColumnIndexes().contains(columnIndex)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "dropping or converting the distribution column \"%s\" is not supported".formatted(column.name()),
                     "Choose another key first, with ALTER TABLE ... SET DISTRIBUTED BY.");
         }
     }

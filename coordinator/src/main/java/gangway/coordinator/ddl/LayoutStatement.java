@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** An {@code ALTER TABLE} that changes the table's layout. It commits by itself, and returns after the swap. */
 record LayoutStatement(SessionState session) {
-    private static final Set<String> LAYOUT_OPTIONS = Set.of("shards");
+    private static final Set<String> LAYOUT_OPTIONS = Set.of("shards", SpreadOption.NAME);
 
     static boolean changesLayout(AlterAction action) {
         return action instanceof AlterAction.SetDistribution
@@ -63,14 +63,11 @@ record LayoutStatement(SessionState session) {
                         options, /* dropsOnCommit= */ false, columnNames, isReplicated, List.of()),
                 table.columns(),
                 catalog);
-        if (table.distribution() instanceof Distribution.Hashed old
-                && target instanceof Distribution.Hashed hashed
-                && old.columnIds().equals(hashed.columnIds())) {
-            return hashed.withSpread(
-                    old.shardCount() == hashed.shardCount()
-                            ? old.spread()
-                            : old.spread().withoutHotKeys());
-        }
-        return target;
+        return target instanceof Distribution.Hashed hashed
+                ? SpreadOption.continueSpread(
+                        table,
+                        hashed,
+                        options.stream().anyMatch(option -> option.name().equals(SpreadOption.NAME)))
+                : target;
     }
 }

@@ -14,6 +14,7 @@ import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.analysis.StoredTexts;
@@ -126,7 +127,12 @@ public final class TableDefinitions {
     public static Distribution createDistribution(
             SchemaStatement.TableLayout layout, List<ColumnDefinition> columns, Catalog catalog) {
         int shardCount = ShardCountPolicy.getDefaultShardCount(catalog);
+        Spread spread = Spread.DEFAULT;
         for (Option option : layout.options()) {
+            if (option.name().equals(SpreadOption.NAME)) {
+                spread = SpreadOption.parseOption(option, columns, layout.distributionColumns());
+                continue;
+            }
             if (!option.name().equals("shards")) {
                 throw SqlText.createError(
                         SqlState.INVALID_PARAMETER_VALUE,
@@ -153,7 +159,8 @@ public final class TableDefinitions {
                         .map(name -> findColumnId(columns, name))
                         .distinct()
                         .toList(),
-                shardCount);
+                shardCount,
+                spread);
     }
 
     private static int findColumnId(List<ColumnDefinition> columns, String name) {

@@ -139,6 +139,7 @@ final class TableMaintenance {
     private void vacuumTables(List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
+        tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
         for (TableDefinition table : tables) {
             marks.add(new CatalogChange.EraseHistory(table.id()));

@@ -62,14 +62,18 @@ final class RunDriver {
         controlPlane = queries.getControlPlane();
     }
 
+    static void createTeam(ControlPlane controlPlane) {
+        if (!controlPlane.getCatalog().teams().containsKey(LayoutRun.TEAM)) {
+            Blocking.awaitFuture(controlPlane.commitTransaction(
+                    List.of(new CatalogChange.CreateTeam(LayoutRun.TEAM, TEAM_OPTIONS, /* ifNotExists= */ true)),
+                    List.of()));
+        }
+    }
+
     /** Returns after the swap. Otherwise it throws, and leaves no ticket or file behind. */
     void completeRun() {
         try {
-            if (!controlPlane.getCatalog().teams().containsKey(LayoutRun.TEAM)) {
-                Blocking.awaitFuture(controlPlane.commitTransaction(
-                        List.of(new CatalogChange.CreateTeam(LayoutRun.TEAM, TEAM_OPTIONS, /* ifNotExists= */ true)),
-                        List.of()));
-            }
+            createTeam(controlPlane);
             while (performAction(run.getNextAction(
                     controlPlane.getCatalog(), NodeTimer.readClockMillis(), System.currentTimeMillis()))) {
                 requireOpenWrites();

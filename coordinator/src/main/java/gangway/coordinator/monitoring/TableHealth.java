@@ -21,6 +21,7 @@ import java.util.function.Predicate;
  * @param lowDiversityShardCount the shards whose readable replicas are in fewer racks than the cluster has, up to three
  * @param minReplicaCount the fewest readable replicas of any shard
  * @param byteCount the size of one copy of the table
+ * @param hotKeyCount the table's rows in {@code gangway.hot_keys}
  */
 public record TableHealth(
         long id,
@@ -31,7 +32,8 @@ public record TableHealth(
         int lowDiversityShardCount,
         int minReplicaCount,
         long rowCount,
-        long byteCount) {
+        long byteCount,
+        int hotKeyCount) {
 
     /** The readable replicas of some shards. */
     private record ShardCounts(
@@ -100,7 +102,12 @@ public record TableHealth(
                     counts.lowDiversityCount(),
                     counts.minReplicaCount(),
                     table.writes().getRowCount(),
-                    table.writes().getByteCount()));
+                    table.writes().getByteCount(),
+                    table.definition()
+                            .distribution()
+                            .spread()
+                            .descriptionsByKeyHash()
+                            .size()));
         }
         return tables;
     }

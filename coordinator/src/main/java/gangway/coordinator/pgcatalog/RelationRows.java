@@ -11,6 +11,7 @@ import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
@@ -269,7 +270,23 @@ final class RelationRows {
         return switch (table.distribution()) {
             case Distribution.Replicated _ -> List.of("distribution=replicated");
             case Distribution.Unkeyed _ -> List.of("shards=" + table.getShardCount());
-            case Distribution.Hashed _ -> List.of("shards=" + table.getShardCount(), "distributed_by=" + key);
+            case Distribution.Hashed _ ->
+                Stream.concat(
+                                Stream.of("shards=" + table.getShardCount(), "distributed_by=" + key),
+                                formatSpread(table))
+                        .toList();
+        };
+    }
+
+    private static Stream<String> formatSpread(TableDefinition table) {
+        Spread spread = table.distribution().spread();
+        return switch (spread.mode()) {
+            case AUTOMATIC -> Stream.of();
+            case DISABLED -> Stream.of("spread_by=none");
+            case FIXED_COLUMN ->
+                table.columns().stream()
+                        .filter(column -> column.id() == spread.columnId())
+                        .map(column -> "spread_by=" + Identifiers.quoteIfNeeded(column.name()));
         };
     }
 

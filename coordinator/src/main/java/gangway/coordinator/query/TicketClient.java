@@ -102,6 +102,7 @@ final class TicketClient {
             Settings settings,
             AtomicReference<QueryInvocation> latestInvocation) {
         latestInvocation.set(invocation);
+        invocation.bound().recordKeyUses(session.getServices().planner().getKeyUsage());
         return new QuerySpecification(
                 request,
                 invocation.context().getSession(),

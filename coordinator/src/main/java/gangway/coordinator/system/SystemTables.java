@@ -77,6 +77,7 @@ public final class SystemTables {
                 HistoryTables.createSnapshots(tables.reader),
                 HistoryTables.createTableHistory(tables.reader),
                 tables.createShards(),
+                HotKeysTable.createTable(tables.reader),
                 LayoutChangesTable.createTable(tables.reader));
     }
 

@@ -149,6 +149,7 @@ function createReplicaTable(tables, showsRacks) {
         { title: "Table", render: (table) => table.name },
         { title: "State", className: "wide", render: (table) => createBadge(getTableState(table)) },
         createNumberColumn("Shards", (table) => formatCount(table.shardCount)),
+        createNumberColumn("Hot keys", (table) => formatCount(table.hotKeyCount)),
         createNumberColumn("Degraded", (table) => formatCount(table.degradedShardCount)),
         createNumberColumn("Unavailable", (table) => formatCount(table.unavailableShardCount)),
         ...(showsRacks ? [rackColumn] : []),

@@ -74,6 +74,7 @@ export interface TableHealth {
   minReplicaCount: number;
   rowCount: number;
   byteCount: number;
+  hotKeyCount: number;
 }
 
 export interface ClusterOverview {

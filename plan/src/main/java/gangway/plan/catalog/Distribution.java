@@ -13,13 +13,18 @@ import java.util.stream.Stream;
 public sealed interface Distribution {
     int shardCount();
 
+    default Spread spread() {
+        return Spread.DISABLED;
+    }
+
     default HotKeyMap getHotKeys() {
-        return HotKeyMap.EMPTY;
+        return spread().hotKeys();
     }
 
     /**
      * Returns the ids of the columns whose values determine the shard of a row, or no id if values do not. A write that
-     * changes none of them keeps a row in its shard, and a unique key must include them all.
+     * changes none of them keeps a row in its shard, and a unique key must include them all. The spread column among
+     * them may have been dropped.
      */
     default List<Integer> listShardColumnIds() {
         return List.of();
@@ -51,11 +56,6 @@ public sealed interface Distribution {
 
         public Hashed withSpread(Spread newSpread) {
             return new Hashed(columnIds, shardCount, newSpread);
-        }
-
-        @Override
-        public HotKeyMap getHotKeys() {
-            return spread.hotKeys();
         }
 
         @Override

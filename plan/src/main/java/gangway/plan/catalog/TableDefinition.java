@@ -7,6 +7,7 @@ import gangway.columnar.DataType;
 import gangway.expression.value.ValueErrors;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored table.
@@ -67,6 +68,25 @@ public record TableDefinition(
             return List.of();
         }
         return hashed.columnIds().stream().map(this::getColumnIndex).toList();
+    }
+
+    /** Returns the column that divides the hot keys, or null if there are none or it has been dropped. */
+    public @Nullable ColumnDefinition findSpreadColumn() {
+        int index = distribution.getHotKeys().isEmpty()
+                ? -1
+                : getColumnIndex(distribution.spread().columnId());
+        return index < 0 ? null : columns.get(index);
+    }
+
+    /** Returns the table's spread, without its hot keys if their spread column has been dropped. */
+    public Spread getValidSpread() {
+        return findSpreadColumn() == null ? distribution.spread().withoutHotKeys() : distribution.spread();
+    }
+
+    /** Returns whether the column may divide hot keys. Every rule that restricts the spread column belongs here. */
+    public boolean canSpreadBy(int columnId) {
+        return distribution instanceof Distribution.Hashed hashed
+                && !hashed.columnIds().contains(columnId);
     }
 
     /** Throws 23502 if a {@code NOT NULL} column has a NULL in {@code rows}, which starts with this table's columns. */

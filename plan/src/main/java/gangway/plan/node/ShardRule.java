@@ -1,6 +1,6 @@
 package gangway.plan.node;
 
-import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
@@ -19,12 +19,14 @@ public sealed interface ShardRule {
 
         /** Returns the rule of a hashed table, for rows that start with all of its columns. */
         public static ByKey fromTable(TableDefinition table) {
-            Distribution layout = table.distribution();
+            List<Integer> keyColumns = table.getDistributionColumnIndexes();
+            ColumnDefinition spreadColumn = table.findSpreadColumn();
+            // After the spread column was dropped, any part of a hot key will do.
             return new ByKey(
-                    table.getDistributionColumnIndexes(),
-                    layout.shardCount(),
-                    table.getColumnIndex(layout.listShardColumnIds().getLast()),
-                    layout.getHotKeys());
+                    keyColumns,
+                    table.getShardCount(),
+                    spreadColumn == null ? keyColumns.getFirst() : table.getColumnIndex(spreadColumn.id()),
+                    table.distribution().getHotKeys());
         }
     }
 

@@ -201,9 +201,8 @@ final class NodeFormatter {
         if (!ShardPruner.maySelectHotKey(table, scan.domains())) {
             return "";
         }
-        int spreadColumn = ShardRule.ByKey.fromTable(table).spreadColumn();
-        return " (hot keys spread by %s)"
-                .formatted(table.columns().get(spreadColumn).name());
+        ColumnDefinition column = table.findSpreadColumn();
+        return " (hot keys spread%s)".formatted(column == null ? "" : " by " + column.name());
     }
 
     private Description describeJoin(Join join, List<String> inputNames) {

@@ -142,6 +142,9 @@ final class JoinAssembler {
                 new Join(condition.type(), probe.node(), build.node(), keys, residual, findPositions(columns, layout));
 
         restrictKeyEstimates(probe.context(), condition);
+        probe.context()
+                .getKeyUses()
+                .addJoin(condition.getPartitionKeys(), Math.min(probe.rowCount(), build.rowCount()));
         int taskCount = strategy.locality().taskCount();
         double work = getWorkOfAllTasks(probe, taskCount)
                 + getWorkOfAllTasks(build, taskCount)

@@ -96,6 +96,7 @@ public final class PhysicalPlanner {
         boolean keepsShards = write.operation() == TableWrite.Operation.DELETE
                 || (write.operation() == TableWrite.Operation.UPDATE
                         && table.distribution().listShardColumnIds().stream()
+                                .filter(columnId -> table.getColumnIndex(columnId) >= 0)
                                 .allMatch(columnId ->
                                         context.isUnmodified(newValues.get(table.getColumnIndex(columnId)), columnId)));
 

@@ -43,6 +43,7 @@ final class PlanContext {
     private final List<BoundScan> scans = new ArrayList<>();
     private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
     private final Map<Expression, KeyRange> keyRangesByColumn = new HashMap<>();
+    private final KeyUseCollector keyUses = new KeyUseCollector();
     private final List<StageTemplate> stages = new ArrayList<>();
     private final List<PlanTemplate.PinnedValue> pinnedValues = new ArrayList<>();
 
@@ -65,6 +66,10 @@ final class PlanContext {
 
     SharedQueryPlanner getSharedQueries() {
         return sharedQueries;
+    }
+
+    KeyUseCollector getKeyUses() {
+        return keyUses;
     }
 
     long getRowCount(long tableId) {
@@ -165,6 +170,7 @@ final class PlanContext {
         List<ColumnReference> columns = new ArrayList<>();
         for (ScanColumn column : scan.columns()) {
             columns.add(createColumn(column.type(), scan.estimateColumn(columns.size(), layout)));
+            keyUses.addColumn(columns.getLast(), scan, column.id());
             if (scan.readsRowId()) {
                 columnIdsOfModifiedRows.put(columns.getLast(), column.id());
             }
@@ -199,6 +205,11 @@ final class PlanContext {
 
     PlanTemplate buildTemplate(@Nullable WriteTemplate write) {
         return new PlanTemplate(
-                List.copyOf(stages), List.copyOf(scans), List.copyOf(pinnedValues), checkedExpressions, write);
+                List.copyOf(stages),
+                List.copyOf(scans),
+                List.copyOf(pinnedValues),
+                checkedExpressions,
+                write,
+                keyUses.getRowCounts());
     }
 }

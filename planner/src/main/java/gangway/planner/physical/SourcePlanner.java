@@ -175,7 +175,7 @@ final class SourcePlanner {
             return locality;
         }
         Distribution layout = table.distribution();
-        int spreadIndex = columnIds.indexOf(layout.listShardColumnIds().getLast());
+        int spreadIndex = columnIds.indexOf(layout.spread().columnId());
         return locality.withSpreading(new Spreading(
                 locality.keys(),
                 spreadIndex < 0 ? Set.of() : Set.of(columns.get(spreadIndex)),

@@ -200,6 +200,7 @@ record Subplan(
             }
             newColumns.add(context.createColumn(call.resultType(), valueCount));
         }
+        context.getKeyUses().addWindow(keys, rowCount);
         Subplan input = forbidReplication().colocateGroups(keys);
         return input.addNode(
                 new Window(input.node, partitionColumns, orderBy, calls),

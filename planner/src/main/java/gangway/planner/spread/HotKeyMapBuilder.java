@@ -17,7 +17,11 @@ public final class HotKeyMapBuilder {
     /** Bounds the size of a table's definition, which the managers' log and each write's plan hold. */
     private static final int MAX_KEY_COUNT = 256;
 
-    private record HotKey(long hash, int partCount, double rowCount) {}
+    private record HotKey(long hash, int partCount, long rowCount) {
+        double getPartRowCount() {
+            return (double) rowCount / partCount;
+        }
+    }
 
     private HotKeyMapBuilder() {}
 
@@ -30,8 +34,8 @@ public final class HotKeyMapBuilder {
             IntStream.range(0, shardCount).forEach(shard -> rowCounts[shard] += tableRowCounts[shard]);
         }
         List<HotKey> keys = findHotKeys(tables);
-        keys.forEach(
-                key -> KeyCounts.addRows(rowCounts, HotKeyMap.EMPTY.listShards(key.hash, shardCount), -key.rowCount));
+        keys.forEach(key ->
+                KeyCounts.addRows(rowCounts, HotKeyMap.EMPTY.listShards(key.hash, shardCount), (double) -key.rowCount));
 
         PriorityQueue<Integer> shards = new PriorityQueue<>(
                 Comparator.<Integer>comparingDouble(shard -> rowCounts[shard]).thenComparingInt(shard -> shard));
@@ -41,7 +45,7 @@ public final class HotKeyMapBuilder {
             List<Integer> partShards = new ArrayList<>();
             for (int part = 0; part < key.partCount; part++) {
                 int shard = shards.remove();
-                rowCounts[shard] += key.rowCount / key.partCount;
+                rowCounts[shard] += key.getPartRowCount();
                 shards.add(shard);
                 partShards.add(shard);
             }
@@ -52,7 +56,7 @@ public final class HotKeyMapBuilder {
 
     private static List<HotKey> findHotKeys(List<KeyCounts> tables) {
         return tables.stream()
-                .flatMap(table -> table.rowCountsByKeyHash().keySet().stream())
+                .flatMap(table -> table.descriptionsByKeyHash().keySet().stream())
                 .distinct()
                 .map(hash -> new HotKey(
                         hash,
@@ -61,16 +65,16 @@ public final class HotKeyMapBuilder {
                                 .max()
                                 .orElseThrow(),
                         tables.stream()
-                                .mapToLong(table -> table.rowCountsByKeyHash().getOrDefault(hash, 0L))
+                                .mapToLong(table -> table.countRows(hash))
                                 .sum()))
                 .filter(key ->
                         tables.stream().anyMatch(table -> table.measureKey(key.hash) >= KeyCounts.MIN_HOT_KEY_SIZE))
                 .sorted(Comparator.comparingInt(HotKey::partCount)
-                        .thenComparingDouble(HotKey::rowCount)
+                        .thenComparingLong(HotKey::rowCount)
                         .reversed()
                         .thenComparingLong(HotKey::hash))
                 .limit(MAX_KEY_COUNT)
-                .sorted(Comparator.comparingDouble(key -> -key.rowCount / key.partCount))
+                .sorted(Comparator.comparingDouble(key -> -key.getPartRowCount()))
                 .toList();
     }
 }

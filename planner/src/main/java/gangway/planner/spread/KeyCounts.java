@@ -1,18 +1,20 @@
 package gangway.planner.spread;
 
-import com.google.common.primitives.Longs;
 import gangway.plan.catalog.HotKeyMap;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The rows of a hashed table in each shard, and those of its most frequent keys.
  *
- * @param rowCountsByKeyHash has at least the keys of {@link #MIN_HOT_KEY_SIZE} or more
+ * @param descriptionsByKeyHash has at least the keys of {@link #MIN_HOT_KEY_SIZE} or more
  */
-public record KeyCounts(TableDefinition table, long[] shardRowCounts, Map<Long, Long> rowCountsByKeyHash) {
+public record KeyCounts(
+        TableDefinition table, long[] shardRowCounts, Map<Long, Spread.KeyDescription> descriptionsByKeyHash) {
     /** The size, in mean shards, of the least key that a map moves. See journal/hot-keys.md. */
     public static final double MIN_HOT_KEY_SIZE = 0.125;
 
@@ -22,23 +24,39 @@ public record KeyCounts(TableDefinition table, long[] shardRowCounts, Map<Long, 
 
     /** Returns the size of a key in mean shards. */
     public double measureKey(long keyHash) {
-        return rowCountsByKeyHash.getOrDefault(keyHash, 0L) / getMeanRowCount();
+        return (double) countRows(keyHash) / getMeanRowCount();
     }
 
-    /** Returns the size of the largest shard in mean shards. */
-    public double measureLargestShard() {
-        return Longs.max(shardRowCounts) / getMeanRowCount();
+    public Spread getSpread() {
+        return table.distribution().spread();
+    }
+
+    /** Returns the hash of the most frequent key, or an arbitrary one if no key is frequent. */
+    public long findHottestKey() {
+        return descriptionsByKeyHash.keySet().stream()
+                .max(Comparator.comparingLong(this::countRows))
+                .orElse(0L);
+    }
+
+    long countRows(long keyHash) {
+        Spread.KeyDescription key = descriptionsByKeyHash.get(keyHash);
+        return key == null ? 0 : key.rowCount();
+    }
+
+    double measureLargestKey() {
+        return measureKey(findHottestKey());
     }
 
     /** Returns the size, in mean shards, that the largest shard would have with {@code hotKeys}. */
-    public double predictLargestShard(HotKeyMap hotKeys) {
+    double predictLargestShard(HotKeyMap hotKeys) {
         return Arrays.stream(predictShardRowCounts(hotKeys)).max().orElseThrow() / getMeanRowCount();
     }
 
     /** Returns the rows of each shard with {@code hotKeys}, if the spread column divides each key evenly. */
     public double[] predictShardRowCounts(HotKeyMap hotKeys) {
         double[] rowCounts = Arrays.stream(shardRowCounts).asDoubleStream().toArray();
-        rowCountsByKeyHash.forEach((keyHash, rowCount) -> {
+        descriptionsByKeyHash.forEach((keyHash, key) -> {
+            double rowCount = (double) key.rowCount();
             addRows(rowCounts, table.distribution().getHotKeys().listShards(keyHash, rowCounts.length), -rowCount);
             addRows(rowCounts, hotKeys.listShards(keyHash, rowCounts.length), rowCount);
         });
@@ -49,7 +67,7 @@ public record KeyCounts(TableDefinition table, long[] shardRowCounts, Map<Long, 
         shards.forEach(shard -> rowCounts[shard] += rowCount / shards.size());
     }
 
-    private double getMeanRowCount() {
-        return Math.max(1.0, getRowCount()) / shardRowCounts.length;
+    double getMeanRowCount() {
+        return (double) Math.max(1, getRowCount()) / shardRowCounts.length;
     }
 }

@@ -2,7 +2,9 @@ package gangway.planner.template;
 
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
+import gangway.planner.spread.KeyUse;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 public record BoundPlan(
         List<StageTemplate> stages,
         List<BoundScan> scans,
-        @Nullable WriteTemplate write) {
+        @Nullable WriteTemplate write,
+        Map<KeyUse, Double> rowCountsByKeyUse) {
+    public BoundPlan(List<StageTemplate> stages, List<BoundScan> scans, @Nullable WriteTemplate write) {
+        this(stages, scans, write, Map.of());
+    }
+
     public double getTotalWork() {
         return stages.stream().mapToDouble(StageTemplate::work).sum();
     }
@@ -25,7 +32,7 @@ public record BoundPlan(
         List<StageTemplate> mappedStages = stages.stream()
                 .map(stage -> stage.withRoot(mapper.apply(stage.root()), stage.work()))
                 .toList();
-        return new BoundPlan(mappedStages, scans, write);
+        return new BoundPlan(mappedStages, scans, write, rowCountsByKeyUse);
     }
 
     /** Returns all stages as one tree, for a single task. */

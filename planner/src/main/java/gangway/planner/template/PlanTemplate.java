@@ -8,8 +8,10 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNodes;
+import gangway.planner.spread.KeyUse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,8 @@ public record PlanTemplate(
         List<BoundScan> plannedScans,
         List<PinnedValue> pinnedValues,
         List<Expression> checkedExpressions,
-        @Nullable WriteTemplate write) {
+        @Nullable WriteTemplate write,
+        Map<KeyUse, Double> rowCountsByKeyUse) {
     /** A scan whose estimate changes by more than this factor may need another join order or distribution. */
     private static final double MAX_ESTIMATE_RATIO = 4;
     /** Added to both estimates before they are compared, because differences between small scans do not matter. */
@@ -77,7 +80,7 @@ public record PlanTemplate(
         for (StageTemplate stage : stages) {
             boundStages.add(stage.withRoot(bindNode(stage.root(), bindings, scans), stage.work() * workRatio));
         }
-        return new BoundPlan(boundStages, scans, write);
+        return new BoundPlan(boundStages, scans, write, rowCountsByKeyUse);
     }
 
     private static PlanNode bindNode(PlanNode template, Bindings bindings, List<BoundScan> scans) {

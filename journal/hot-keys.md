@@ -1,0 +1,1 @@
+# Spreading hot keys
