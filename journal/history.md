@@ -53,6 +53,19 @@ On 8 shared cores of a loaded machine:
 
 The last row is `CatalogHistoryTest` with `-Dgangway.history.commits=1000000`. It applies the real catalog rules and policies, but runs no manager process.
 
+### A full disk
+
+Two workers had file systems of 300 MB. A loop truncated and reloaded one table without a pause, 45 times with 12 MB and then 8 times with 73 MB.
+No statement failed. Those that met a full disk waited for the leader to give up history and for the workers to delete it: 2.6 to 8.1 s, instead of 0.2 to 1 s.
+
+### Faults
+
+`bin/test-faults --isolated random --faults 40 --analysts 8` (seed 1799561626309) had 5 full, 4 corrupt and 3 wiped disks among its faults. It
+checked 164 reads of named snapshots, and found no violation.
+
+Three planted defects were each found by the tests: deletions that ignore their times (`RandomHistoryTest`), rows stamped with time 0
+(`InterleavedTransactionTest` and two directed tests), and a missing check of `HISTORY`.
+
 ## Wrong guesses
 
 - **A clamp is enough against a wrong clock.** The first rule clamped the coordinator's time to within a second of the leader's clock or of the
@@ -60,6 +73,9 @@ The last row is `CatalogHistoryTest` with `-Dgangway.history.commits=1000000`. I
   extrapolation started from the clamped value. A proposal outside the tolerance now yields the median, with no tolerance added.
 - **The leader's clock should stamp commits.** It has milliseconds, and users read `now()` from a coordinator. A commit in the millisecond after
   `SELECT now()` would have been visible at that time.
+- **The deletions up to a past time never change, so their positions can be cached by that time.** A forced recovery can undo commits while the
+  workers keep running. The cache now also names the segments whose deletions it has, and after a compaction it compares the ids instead of searching again.
+- **A limit on the number of dropped tables bounds the managers' heap.** One table can have a comment of megabytes, so the limit is now in bytes.
 - **Expiry is cheap enough for the managers' lock.** By time it is, but under a shortage it sums the bytes of every segment of every history write.
   It now runs in the background, like the repair planner.
 - **A compaction whose inputs are gone at its grant is harmless.** It writes an empty file, and the commit skips the shard. That holds only if the inputs

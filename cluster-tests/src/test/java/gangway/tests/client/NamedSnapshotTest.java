@@ -64,6 +64,27 @@ class NamedSnapshotTest extends ClientTestBase {
     }
 
     @Test
+    void includesTheWritesOfItsTransactionAndSurvivesLayoutChanges() throws SQLException {
+        client.execute(
+                "CREATE TABLE postings (id int, account int) DISTRIBUTED BY (id)",
+                "BEGIN",
+                "CREATE SNAPSHOT adjusted FOR TABLE postings",
+                "SAVEPOINT s");
+        client.assertError("55000", "TABLE postings FOR SNAPSHOT adjusted");
+        client.execute("ROLLBACK TO s", "INSERT INTO postings VALUES (1, 7), (2, 7), (3, 7)", "COMMIT");
+
+        client.execute(
+                "DELETE FROM postings WHERE id = 1",
+                "ALTER TABLE postings SET DISTRIBUTED BY (account)",
+                "ALTER TABLE postings DROP id");
+
+        otherClient.assertRows("TABLE postings FOR SNAPSHOT adjusted", "7", "7", "7");
+        otherClient.assertRows(
+                "SELECT account, count(*) FROM postings FOR SNAPSHOT adjusted JOIN postings b USING (account) GROUP BY 1",
+                "7|6");
+    }
+
+    @Test
     void keepsTablesThatAreReplacedOrDropped() throws SQLException {
         client.execute(
                 "CREATE TEAM analysts",

@@ -79,6 +79,11 @@ public record PastResolver(
             return null;
         }
         NamedSnapshot snapshot = view.requireSnapshot(point.name());
+        if (!hasTime(view.getCatalog(), snapshot.timeMicros())) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "snapshot \"%s\" can be read once its transaction has committed".formatted(snapshot.name()));
+        }
         Long tableId = relation instanceof TableDefinition table && snapshot.hasTable(table.id())
                 ? Long.valueOf(table.id())
                 : snapshot.tableIdsByName().get(name);

@@ -198,7 +198,8 @@ final class QueryParser {
         if (tokens.accept("table")) {
             List<SelectItem> items =
                     List.of(new SelectItem(new Star(List.of(), tokens.getPosition()), null, tokens.getPosition()));
-            List<FromItem> from = List.of(new FromItem.TableReference(tokens.parseQualifiedName(), null));
+            List<FromItem> from = List.of(new FromItem.TableReference(
+                    tokens.parseQualifiedName(), null, FromParser.parseOptionalVersion(tokens, getExpressionParser())));
             return new Select(false, List.of(), items, from, null, List.of(), false, null, Map.of());
         }
         return tokens.parseNested(this::parseSelect);
