@@ -32,11 +32,6 @@ import tools.jackson.databind.json.JsonMapper;
         mixinStandardHelpOptions = true,
         description = "Replays a close on a loaded cluster. All users log in with PGPASSWORD.")
 public final class ReplayCloseCommand implements Callable<Integer> {
-    private static final String TICKET_QUERY = """
-            SELECT ticket_id, team, attempt, worker_count, wait_ms, cpu_ms, sql, extract(epoch FROM submitted_at) AS submitted,
-                   extract(epoch FROM admitted_at) AS admitted, extract(epoch FROM finished_at) AS finished
-            FROM gangway.tickets WHERE submitted_at >= '%s'""";
-
     @Option(names = "--workload", required = true, description = "The output directory of the workload's script.")
     private Path workloadDirectory = Path.of("");
 
@@ -118,14 +113,16 @@ public final class ReplayCloseCommand implements Callable<Integer> {
     }
 
     private void writeTickets(Instant minSubmitTime) throws IOException, SQLException {
+        String query = """
+                SELECT ticket_id, team, attempt, worker_count, wait_ms, cpu_ms, sql, extract(epoch FROM submitted_at) AS submitted,
+                       extract(epoch FROM admitted_at) AS admitted, extract(epoch FROM finished_at) AS finished
+                FROM gangway.tickets WHERE submitted_at >= '%s'""".formatted(minSubmitTime);
         try (Connection connection = openConnection(0, "admin");
                 Writer output = Files.newBufferedWriter(closeDirectory.resolve("tickets.csv"))) {
             connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
-                    .copyOut(
-                            "COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(TICKET_QUERY.formatted(minSubmitTime)),
-                            output);
+                    .copyOut("COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(query), output);
         }
     }
 }
