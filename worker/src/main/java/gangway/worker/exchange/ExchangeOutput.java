@@ -39,7 +39,8 @@ public final class ExchangeOutput {
             public void writeBatch(int worker, Batch batch) {
                 rowCount.addAndGet(batch.rowCount());
                 List<OutboundStream> targets = worker == Partitioning.NO_WORKER ? streams : List.of(getStream(worker));
-                boolean crossesHosts = Iterables.any(targets, stream -> stream.getId().consumerIndex() != StreamId.COORDINATOR && stream.isPaced());
+                boolean crossesHosts = Iterables.any(
+                        targets, stream -> stream.getId().consumerIndex() != StreamId.COORDINATOR && stream.isPaced());
                 encoder.encodePages(batch, (page, pageRowCount) -> {
                     byte[] sentPage = crossesHosts ? compressor.compressPage(page) : page;
                     for (OutboundStream stream : targets) {

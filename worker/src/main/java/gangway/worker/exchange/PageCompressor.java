@@ -1,12 +1,14 @@
 package gangway.worker.exchange;
 
-import java.nio.ByteBuffer;
-import gangway.columnar.PageEncoder;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.github.luben.zstd.Zstd;
 import gangway.columnar.Buffers;
-import static com.google.common.base.Preconditions.checkState;
-import java.util.Arrays;
+import gangway.columnar.PageEncoder;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * Compresses the pages that a driver sends to other hosts, while that shrinks them. Pages of text do shrink, and pages of bit-packed
  * integers do not. Not thread-safe. See journal/page-compression.md.
@@ -39,7 +41,8 @@ final class PageCompressor {
         }
         int maxLength = Math.toIntExact(Zstd.compressBound(page.length));
         buffer = Buffers.ensureCapacity(buffer, HEADER_BYTES + maxLength);
-        int length = HEADER_BYTES + Math.toIntExact(Zstd.compressByteArray(buffer, HEADER_BYTES, maxLength, page, 0, page.length, LEVEL));
+        int length = HEADER_BYTES
+                + Math.toIntExact(Zstd.compressByteArray(buffer, HEADER_BYTES, maxLength, page, 0, page.length, LEVEL));
         boolean isSmaller = length <= MAX_SIZE_RATIO * page.length;
         skippedPageCount = isSmaller ? 0 : Math.min(MAX_SKIPPED_PAGE_COUNT, 2 * skippedPageCount + 1);
         remainingSkipCount = skippedPageCount;
@@ -57,7 +60,8 @@ final class PageCompressor {
             return received;
         }
         byte[] page = new byte[header.getInt()];
-        long length = Zstd.decompressByteArray(page, 0, page.length, received, HEADER_BYTES, received.length - HEADER_BYTES);
+        long length =
+                Zstd.decompressByteArray(page, 0, page.length, received, HEADER_BYTES, received.length - HEADER_BYTES);
         checkState(length == page.length, "a compressed page of %s bytes gave %s bytes", page.length, length);
         return page;
     }

@@ -35,6 +35,8 @@ public final class SegmentLimit {
         DELETION,
         /** It has no limit, because each of its segments replaces at least one. */
         COMPACTION,
+        /** It has the limit of an insertion, and leaves the reserve of the disk to other writes. */
+        LAYOUT_COPY,
         /** A full restore loads the tables of all teams, so only the hard limit applies. */
         RESTORE
     }
@@ -64,10 +66,23 @@ public final class SegmentLimit {
                 && exception.getState() == SqlState.INSUFFICIENT_RESOURCES;
     }
 
+    /** Throws SQLSTATE 53100 if the disk is nearly full, so that the copy of a layout change does not fill it. */
+    public void checkSpaceForCopy() {
+        if (store.getDiskSpace().isNearlyFull()) {
+            throw new SqlException(
+                    SqlState.DISK_FULL,
+                    "the disk of worker \"%s\" is too full for a second copy of the table".formatted(workerName),
+                    "Free space on the workers, or add workers.");
+        }
+    }
+
     /** Throws SQLSTATE 53000 unless a write from {@code origin} may add segments to the table. */
     public void checkCapacity(long tableId, WriteOrigin origin) {
         if (origin.kind() == WriteKind.COMPACTION) {
             return;
+        }
+        if (origin.kind() == WriteKind.LAYOUT_COPY) {
+            checkSpaceForCopy();
         }
         String owner = ownersByTableId.computeIfAbsent(tableId, _ -> origin.team());
         long allowedCount = maxCount + (origin.kind() == WriteKind.DELETION ? maxCount / 8 : 0);

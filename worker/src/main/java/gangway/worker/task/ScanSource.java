@@ -7,7 +7,6 @@ import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
 import gangway.engine.context.Quota;
-import gangway.plan.ScanAssignment;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
 import gangway.rpc.query.HistoryScan;
@@ -41,7 +40,7 @@ final class ScanSource implements BatchSource {
     private final long queueBytes;
     private final long cursorBytes;
     private final TableScan scan;
-    
+
     private final List<ScanCursor> cursors = new ArrayList<>();
     private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
     private int cursorCount;
@@ -78,7 +77,6 @@ final class ScanSource implements BatchSource {
                                 node.domains(),
                                 domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))),
                         selectVisibility(assignment.history()));
-        
     }
 
     @Override
@@ -120,8 +118,6 @@ final class ScanSource implements BatchSource {
             memory.release(reservedBytes);
         }
     }
-
-    
 
     synchronized long getScannedRowCount() {
         long rowCount = finishedRowCount;

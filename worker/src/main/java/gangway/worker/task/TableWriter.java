@@ -199,6 +199,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (isCompaction) {
             return WriteKind.COMPACTION;
         }
+        if (storesRowIds) {
+            return WriteKind.LAYOUT_COPY;
+        }
         if (isRestore) {
             return WriteKind.RESTORE;
         }
@@ -341,6 +344,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         clustering,
                         byteCount -> {
                             writtenBytes.add(byteCount);
+                            if (getWriteKind() == WriteKind.LAYOUT_COPY) {
+                                services.transfer().getLimit().checkSpaceForCopy();
+                            }
                             checkpoint.run();
                         }));
     }

@@ -1,14 +1,11 @@
 package gangway.worker.task;
 
-import gangway.engine.context.ScannedShards;
-import java.util.BitSet;
-import com.google.common.collect.Iterables;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.BuildCache;
 import gangway.engine.context.Quota;
+import gangway.engine.context.ScannedShards;
 import gangway.engine.context.TaskContext;
-import gangway.plan.ScanAssignment;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
@@ -16,7 +13,7 @@ import gangway.rpc.stream.StreamId;
 import gangway.worker.exchange.ExchangeOutput;
 import gangway.worker.exchange.QueryExchanges;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -38,7 +35,7 @@ public final class TaskRunner implements TaskContext {
     private final long startNanos = System.nanoTime();
     private final TaskScans scans;
     private final LongAdder writtenBytes = new LongAdder();
-    
+
     private @Nullable TaskExecution execution;
     private TaskReport.@Nullable Write write;
     private int startedDriverCount = 1;
@@ -138,7 +135,8 @@ public final class TaskRunner implements TaskContext {
     /** Starts another driver if the task may have one. Called by a running driver of this task. */
     void addDriver() {
         synchronized (this) {
-            if (exitedDriverCount > 0 || !getDriverLimit().canAddDriver()
+            if (exitedDriverCount > 0
+                    || !getDriverLimit().canAddDriver()
                     || startedDriverCount
                             >= Math.min(
                                     assignment.threadCount(),
@@ -196,16 +194,18 @@ public final class TaskRunner implements TaskContext {
 
     /** Returns the counters so far. They are exact once the last driver has exited. */
     public synchronized TaskReport createReport() {
-        
+
         return new TaskReport(
                 assignment.stageId(),
                 startedDriverCount,
                 cpuNanos,
-                System.nanoTime() - startNanos, scans.countScannedRows(),
+                System.nanoTime() - startNanos,
+                scans.countScannedRows(),
                 output.getRowCount(),
                 output.getSentBytes() + writtenBytes.sum(),
                 execution == null ? 0 : execution.getSpilledBytes(),
-                scans.listCoveredShards(), write,
+                scans.listCoveredShards(),
+                write,
                 execution == null ? List.of() : execution.getOperatorStatistics());
     }
 }

@@ -1,22 +1,23 @@
 package gangway.worker.task;
 
-import java.util.List;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.BuildCache;
 import gangway.engine.context.Quota;
+import gangway.engine.context.TaskContext;
+import gangway.plan.ScanAssignment;
+import gangway.plan.node.PlanNode;
+import gangway.rpc.query.TaskAssignment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.file.Path;
-import gangway.engine.context.TaskContext;
-import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
 import java.util.BitSet;
-import gangway.plan.node.PlanNode;
-import gangway.plan.ScanAssignment;
-import com.google.common.primitives.Ints;
-import gangway.rpc.query.TaskAssignment;
-import gangway.engine.context.BuildCache;
-import org.jspecify.annotations.Nullable;
-import gangway.engine.context.BatchSource;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Opens the scans of one task, and records which shards they have covered. Thread-safe. */
 final class TaskScans {
     private final QueryContext query;
@@ -38,7 +39,8 @@ final class TaskScans {
     }
 
     BatchSource openScan(PlanNode.TableScan scan, TaskAssignment.ShardScan shards) {
-        ScanSource source = new ScanSource(services.store(), query.getMemoryQuota(), scan, shards, assignment.isCompaction());
+        ScanSource source =
+                new ScanSource(services.store(), query.getMemoryQuota(), scan, shards, assignment.isCompaction());
         synchronized (this) {
             sources.add(source);
         }
@@ -47,11 +49,12 @@ final class TaskScans {
     }
 
     synchronized void recordShards(PlanNode.TableScan scan, TaskAssignment.ShardScan shards) {
-        coveredShardsByScan.merge(scan.scanId(), new ScanAssignment(scan.scanId(), scan.tableId(), shards.shards()), (first, second) -> {
-            int[] allShards = Ints.concat(first.shards(), second.shards());
-            Arrays.sort(allShards);
-            return new ScanAssignment(scan.scanId(), scan.tableId(), allShards);
-        });
+        coveredShardsByScan.merge(
+                scan.scanId(), new ScanAssignment(scan.scanId(), scan.tableId(), shards.shards()), (first, second) -> {
+                    int[] allShards = Ints.concat(first.shards(), second.shards());
+                    Arrays.sort(allShards);
+                    return new ScanAssignment(scan.scanId(), scan.tableId(), allShards);
+                });
     }
 
     @Nullable
