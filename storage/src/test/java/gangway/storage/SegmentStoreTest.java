@@ -330,6 +330,26 @@ class SegmentStoreTest {
         assertThat(readRows(cursor, columns)).isEqualTo(rows.subList(20, 30));
     }
 
+    /** The ids are wider than 32 bits, and their 30 low bits are random. */
+    @Test
+    void appliesKeyFilterToTheUpperBitsOfSparseIds() throws IOException {
+        Random random = new Random(1);
+        long[] ids = LongStream.range(-8000, 8000)
+                .map(index -> (index << 30) + random.nextInt(1 << 30))
+                .toArray();
+        writeSegment(
+                1, List.of(KEY), Arrays.stream(ids).mapToObj(List::<Object>of).toList());
+        long[] keys = {ids[2100], ids[2107], ids[11_000]};
+        IntegerKeyFilter filter = new IntegerKeyFilter(keys[0] >> 30 << 30, 30, new int[1024]);
+        filter.addKeys(keys, keys.length);
+        ScanCursor cursor = openCursor(List.of(KEY), List.of(), 1);
+        cursor.addKeyFilter(0, filter);
+
+        assertThat(readRows(cursor, List.of(KEY)))
+                .isEqualTo(Arrays.stream(keys).mapToObj(List::<Object>of).toList());
+        assertThat(cursor.getScannedRowCount()).isEqualTo(2L * RowGroup.BLOCK_ROW_COUNT);
+    }
+
     @Test
     void skipsBlocksWithoutAKeyOfTheKeyFilter() throws IOException {
         writeSegment(
