@@ -1,6 +1,12 @@
 package gangway.worker.task;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -14,7 +20,6 @@ public final class WorkerActivity {
     public static final Duration LOG_INTERVAL = Duration.ofMillis(250);
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerActivity.class);
-    private static final State[] STATES = State.values();
 
     /** The state of a driver. A worker is in the first state that one of its drivers has. */
     public enum State {
@@ -31,10 +36,14 @@ public final class WorkerActivity {
         NO_TASK
     }
 
+    private static final class Totals {
+        int driverCount;
+        long workerNanos;
+        long driverNanos;
+    }
+
     private final LongSupplier clockNanos;
-    private final int[] driverCounts = new int[STATES.length];
-    private final long[] workerNanos = new long[STATES.length];
-    private final long[] driverNanos = new long[STATES.length];
+    private final ImmutableMap<State, Totals> totalsByState = Maps.toMap(EnumSet.allOf(State.class), _ -> new Totals());
     private long updateNanos;
 
     public WorkerActivity(LongSupplier clockNanos) {
@@ -46,10 +55,10 @@ public final class WorkerActivity {
     public synchronized void recordTransition(@Nullable State oldState, @Nullable State newState) {
         addElapsedTime();
         if (oldState != null) {
-            driverCounts[oldState.ordinal()]--;
+            getTotals(oldState).driverCount--;
         }
         if (newState != null) {
-            driverCounts[newState.ordinal()]++;
+            getTotals(newState).driverCount++;
         }
     }
 
@@ -59,7 +68,7 @@ public final class WorkerActivity {
             return;
         }
         LoggingEventBuilder event = LOG.atDebug().addKeyValue("worker", workerName);
-        for (State state : STATES) {
+        for (State state : State.values()) {
             String name = state.name().toLowerCase(Locale.ROOT);
             event = event.addKeyValue(name + "_ms", getWorkerMillis(state));
             if (state != State.NO_TASK) {
@@ -71,25 +80,29 @@ public final class WorkerActivity {
 
     synchronized long getWorkerMillis(State state) {
         addElapsedTime();
-        return TimeUnit.NANOSECONDS.toMillis(workerNanos[state.ordinal()]);
+        return TimeUnit.NANOSECONDS.toMillis(getTotals(state).workerNanos);
     }
 
     /** Returns the sum over all drivers of their time in {@code state}. */
     synchronized long getDriverMillis(State state) {
         addElapsedTime();
-        return TimeUnit.NANOSECONDS.toMillis(driverNanos[state.ordinal()]);
+        return TimeUnit.NANOSECONDS.toMillis(getTotals(state).driverNanos);
     }
 
     private void addElapsedTime() {
         long elapsedNanos = clockNanos.getAsLong() - updateNanos;
         updateNanos += elapsedNanos;
-        int workerState = State.NO_TASK.ordinal();
-        for (int state = workerState - 1; state >= 0; state--) {
-            if (driverCounts[state] > 0) {
-                driverNanos[state] += driverCounts[state] * elapsedNanos;
-                workerState = state;
+        Totals workerTotals = null;
+        for (Totals totals : totalsByState.values()) {
+            totals.driverNanos += totals.driverCount * elapsedNanos;
+            if (workerTotals == null && totals.driverCount > 0) {
+                workerTotals = totals;
             }
         }
-        workerNanos[workerState] += elapsedNanos;
+        requireNonNullElse(workerTotals, getTotals(State.NO_TASK)).workerNanos += elapsedNanos;
+    }
+
+    private Totals getTotals(State state) {
+        return requireNonNull(totalsByState.get(state));
     }
 }
