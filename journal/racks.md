@@ -88,13 +88,15 @@ The paced repair does most of its work once the close has ended. Its floor of 1 
 |---|---|---|---|
 | 2 of 20, 3,000 clients (seed 5203) | 20.0, 15.7 (not yet warm); 9.6, 7.0; 10.5, 7.8 | 15.3, 11.9; 7.8, 5.5; 12.0, 8.5 | 400; 1,226; 938 |
 | 4 of 12, 1,000 clients (seed 5101) | 4.6, 2.8 | 5.9, 5.2 | 601 |
+| 4 of 12, 2,000 clients, with verdicts on a whole rack (seed 5307) | 5.4, 3.6 | 7.0, 4.8 | 1,204 |
 
-The noise exceeds the effect, and the survivors inherit the lost workers' cores, so these runs bound only the cost of detection and retries. In the last one, the rule that avoids at most an eighth of the workers
+The noise exceeds the effect, and the survivors inherit the lost workers' cores, so these runs bound only the cost of detection and retries. In the second row, the rule that avoids at most an eighth of the workers
 left three of the four without a verdict for 4.7 s. It now exempts the workers of one rack. Nothing ran on separate machines.
 
 ## Wrong guesses
 
 - **Scheduling by work needs the ring.** It needs only that each worker has a few shards. Random sets cost under a tenth more tasks and streams.
+- **The simulator would find a commit in one rack by the data that it loses.** It missed both planted bugs in 20,000 seeds, since that takes three faults in order. A check of each commit's racks finds them within 200.
 - **A drain may use any live worker.** With two racks and the other worker of the draining one's rack dead, it moved the shard into one rack. The simulator then lost that rack's disks, in about one of 10,000 long runs.
 - **A worker without a rack can be a commit's second rack.** In `bin/test-faults racks`, two transactions then failed with 40001 while racks were being named. Once two of a shard's workers had named their
   common rack, the third was required, just when it restarted to name the same one.
