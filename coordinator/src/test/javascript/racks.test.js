@@ -13,7 +13,7 @@ test("shows the racks of workers, and the shards that lack one", async () => {
   await page.goto(`http://127.0.0.1:${process.env.HTTP_PORT}/#/nodes`);
 
   await page.getByRole("row", { name: "worker-3 dead rack-0" }).waitFor();
-  await page.getByRole("row", { name: /^public\.parcels (degraded|too few racks) 5 \d 0 5 / }).waitFor();
+  await page.getByRole("row", { name: /^public\.parcels (degraded|too few racks) 5 0 \d 0 5 / }).waitFor();
   await page.locator(".statistic", { hasText: /^Rack diversity0 \/ 1111 in too few racks/ }).waitFor();
   await page.screenshot({ path: "target/screenshots/racks.png", fullPage: true });
 
