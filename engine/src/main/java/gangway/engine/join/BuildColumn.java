@@ -40,6 +40,7 @@ final class BuildColumn {
 
     private final CodeRange blockRange = new CodeRange();
     private boolean hasOnlyIntegers = true;
+    private boolean hasNullFlags;
     private long packedBytes;
 
     /** The size of the plain blocks and the dictionaries. */
@@ -60,6 +61,7 @@ final class BuildColumn {
     /** Appends a copy of {@code vector}. */
     void appendVector(Vector vector, int rowCount) {
         packedBytes += BLOCK_OVERHEAD_BYTES;
+        hasNullFlags |= vector.nulls() != null;
         if (vector instanceof LongVector integers) {
             blockRange.clear();
             blockRange.includeCodes(integers, rowCount);
@@ -92,8 +94,13 @@ final class BuildColumn {
         blocks.addAll(other.blocks);
         range.includeRange(other.range);
         hasOnlyIntegers &= other.hasOnlyIntegers;
+        hasNullFlags |= other.hasNullFlags;
         packedBytes += other.packedBytes;
         plainBytes += other.plainBytes;
+    }
+
+    boolean hasNullFlags() {
+        return hasNullFlags;
     }
 
     long getRetainedBytes() {

@@ -32,10 +32,12 @@ final class BuildPayload {
         for (int index = 0; index < columns.length; index++) {
             int buildColumn = buildColumns[index];
             columns[index] = new PayloadColumn(layout.buildTypes().get(buildColumn), input, buildColumn);
-            CodeRange integerRange = input.getRange(buildColumn);
-            ranges[index] = integerRange != null
-                    ? integerRange
-                    : measureCodes(columns[index], input.selectColumns(buildColumn));
+            CodeRange knownRange = input.getRange(buildColumn);
+            if (knownRange == null) {
+                knownRange = columns[index].findCodeRange(input.hasNullFlags(buildColumn));
+            }
+            ranges[index] =
+                    knownRange != null ? knownRange : measureCodes(columns[index], input.selectColumns(buildColumn));
             checkpoint.run();
         }
         rows = new PackedRows(ranges, input.getRowCount());

@@ -82,6 +82,10 @@ final class BuildRows {
         return columns[columnIndex].getRange();
     }
 
+    boolean hasNullFlags(int columnIndex) {
+        return columns[columnIndex].hasNullFlags();
+    }
+
     /** Returns the number of values in a sample of a column if most of them repeat, and otherwise the row count. */
     int estimateDistinctCount(int columnIndex, DataType type) {
         List<Batch> batches = selectColumns(columnIndex);

@@ -175,7 +175,7 @@ final class OrderedKeyIndex {
         int[] ids = new int[Batch.MAX_ROW_COUNT];
         int firstRow = 0;
         for (Batch batch : batches) {
-            int count = finder.storeRows(batch, ids);
+            int count = finder.storeRows(batch, cells.getKeyCount() == rowCount, ids);
             System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
             overflowKeys.appendRows(batch, finder.selection, 0, count);
             for (int index = 0; index < count; index++) {
@@ -233,11 +233,17 @@ final class OrderedKeyIndex {
         }
 
         /** Stores the first key of each cell, and returns the number of rows with another key, which {@link #selection} lists. */
-        int storeRows(Batch keys, int[] ids) {
+        int storeRows(Batch keys, boolean areCellsUnique, int[] ids) {
             int rowCount = keys.rowCount();
             long[][] words = findCells(keys.columns(), rowCount, ids);
-            int count = occupyRanks(idByRank, storedCount, ids, rowCount, selection);
-            StoredWords.appendKeys(words, selection, count, storedWords, storedCount);
+            int count = rowCount;
+            if (areCellsUnique) {
+                assignRanks(idByRank, storedCount, ids, rowCount);
+            } else {
+                count = occupyRanks(idByRank, storedCount, ids, rowCount, selection);
+            }
+            StoredWords.appendKeys(
+                    words, areCellsUnique ? Selections.getIdentity() : selection, count, storedWords, storedCount);
             storedCount += count;
             return count == rowCount ? 0 : selectMismatches(words, ids, rowCount);
         }
@@ -276,6 +282,14 @@ final class OrderedKeyIndex {
             count -= newMask;
         }
         return count;
+    }
+
+    /** Like {@link #occupyRanks} if no rank repeats. It reads no id, so it waits for no cache miss. */
+    private static void assignRanks(int[] idByRank, int firstId, int[] ranks, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            idByRank[ranks[rowIndex] + 1] = firstId + rowIndex + 1;
+            ranks[rowIndex] = firstId + rowIndex;
+        }
     }
 
     private static void replaceRanks(int[] idByRank, int[] ranks, int rowCount) {

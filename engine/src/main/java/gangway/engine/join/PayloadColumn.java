@@ -16,6 +16,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
+import gangway.engine.key.CodeRange;
 import gangway.engine.key.TextKeyEncoder;
 import gangway.engine.vector.Selections;
 import java.util.ArrayList;
@@ -134,6 +135,18 @@ final class PayloadColumn {
             }
         }
         return encoder.getDictionary();
+    }
+
+    /** Returns a range that covers the codes, or null if only the values can tell. */
+    @Nullable
+    CodeRange findCodeRange(boolean isNullable) {
+        if (dictionary == null) {
+            return null;
+        }
+        CodeRange range = new CodeRange();
+        range.includeCodes(
+                new LongVector(new long[] {0, dictionary.getSize() - 1L}, isNullable ? new boolean[2] : null), 2);
+        return range;
     }
 
     long getRetainedBytes() {
