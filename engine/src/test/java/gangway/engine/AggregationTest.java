@@ -13,10 +13,12 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +139,54 @@ class AggregationTest {
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createSingleStep(host.addTable(types, rows), keys, calls)),
                 computeExpected(rows, keys, calls));
+    }
+
+    @ParameterizedTest(name = "groupCount={0}")
+    @ValueSource(ints = {5, 40_000})
+    void givesTheSameStatisticsTogetherAsOneAtATime(int groupCount) {
+        Random random = new Random(groupCount);
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT, DataType.DOUBLE, DataType.DOUBLE, DataType.BOOLEAN),
+                TestRows.createRows(
+                        50_000,
+                        index -> TestRows.createRow(
+                                index % groupCount,
+                                index % 9 == 0 ? null : random.nextDouble(),
+                                random.nextDouble(),
+                                random.nextBoolean())));
+        List<AggregateCall> calls = List.of(
+                createStatistic(AggregateFunction.CORR, AggregateCall.NO_FILTER, 1, 2),
+                createStatistic(AggregateFunction.REGR_SLOPE, AggregateCall.NO_FILTER, 1, 2),
+                createStatistic(AggregateFunction.REGR_SLOPE, AggregateCall.NO_FILTER, 2, 1),
+                createStatistic(AggregateFunction.REGR_AVGX, 3, 1, 2),
+                createStatistic(AggregateFunction.VAR_POP, AggregateCall.NO_FILTER, 1),
+                createStatistic(AggregateFunction.STDDEV_SAMP, AggregateCall.NO_FILTER, 1));
+
+        for (boolean hasTwoSteps : new boolean[] {false, true}) {
+            Function<List<AggregateCall>, List<List<Object>>> runner = someCalls -> host.runPlan(
+                    hasTwoSteps
+                            ? createTwoSteps(input, List.of(0), someCalls)
+                            : createSingleStep(input, List.of(0), someCalls));
+            List<List<Object>> together = runner.apply(calls);
+            for (AggregateCall call : calls) {
+                int column = 1 + calls.indexOf(call);
+                TestRows.assertSameRowsInAnyOrder(
+                        Lists.transform(together, row -> Arrays.asList(row.getFirst(), row.get(column))),
+                        runner.apply(List.of(call)));
+            }
+        }
+    }
+
+    private static AggregateCall createStatistic(AggregateFunction function, int filterColumn, Integer... columns) {
+        return new AggregateCall(
+                function,
+                List.of(columns),
+                Collections.nCopies(columns.length, DataType.DOUBLE),
+                false,
+                filterColumn,
+                List.of(),
+                DataType.DOUBLE);
     }
 
     /** Only the ranked groups of key slices come out in key order, so this also shows that the input was sliced. */

@@ -63,6 +63,7 @@ public final class ArgumentBinding {
     }
 
     public void addRows(GroupedRowConsumer accumulator, int[] groups, Batch batch) {
+
         Vector[] arguments = Columns.selectColumns(batch, argumentColumns);
         int rowCount = batch.rowCount();
         boolean hasNulls = strictArgumentCount > 0

@@ -35,10 +35,10 @@ final class MomentsAccumulator implements MergeableAccumulator {
 
     private static final int MIN_ROWS_PER_GROUP = 4;
 
-    private final AggregateFunction function;
+    private final AggregateFunction ownFunction;
     private final int stateLength;
     private final boolean isPair;
-    private final VectorBuilder results;
+    private final VectorBuilder ownResults;
 
     /** The state of the group that is being updated, and the state that is merged into it. */
     private final double[] state = new double[BATCH_SUM_COUNT];
@@ -52,8 +52,8 @@ final class MomentsAccumulator implements MergeableAccumulator {
     private double[] batchSums = {};
 
     MomentsAccumulator(AggregateCall call) {
-        results = new VectorBuilder(call.resultType());
-        function = call.function();
+        ownResults = new VectorBuilder(call.resultType());
+        ownFunction = call.function();
         stateLength = call.getStateTypes().size();
         isPair = stateLength > PRODUCTS;
     }
@@ -222,19 +222,24 @@ final class MomentsAccumulator implements MergeableAccumulator {
 
     @Override
     public Vector getResults(int startGroup, int count) {
+        return computeResults(ownFunction, startGroup, count, ownResults);
+    }
+
+    /** Like {@link #getResults}, for any function with this state. */
+    Vector computeResults(AggregateFunction function, int startGroup, int count, VectorBuilder results) {
         results.clear();
         for (int group = startGroup; group < startGroup + count; group++) {
             loadState(group);
             if (state[COUNT] == 0) {
                 results.appendValue(function == AggregateFunction.REGR_COUNT ? 0L : null);
             } else {
-                appendResult();
+                appendResult(function, results);
             }
         }
         return results.build();
     }
 
-    private void appendResult() {
+    private void appendResult(AggregateFunction function, VectorBuilder results) {
         double count = state[COUNT];
         double squaresX = state[SQUARES_X];
         Object result = switch (function) {

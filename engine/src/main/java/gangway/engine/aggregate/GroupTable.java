@@ -12,6 +12,7 @@ import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.accumulator.MergeableAccumulator;
+import gangway.engine.accumulator.SharedMoments;
 import gangway.engine.context.BatchReader;
 import gangway.engine.holistic.CollectedValues;
 import gangway.engine.holistic.SortedInputAccumulator;
@@ -75,7 +76,7 @@ final class GroupTable {
             if (call != null) {
                 ArgumentBinding binding = new ArgumentBinding(call, layout.inputTypes);
                 Accumulator accumulator = call.isDecomposable()
-                        ? Accumulators.create(call)
+                        ? createAccumulator(call)
                         : new SortedInputAccumulator(call, binding.getArgumentTypes(), driver);
                 statesByCall.put(callIndex, new CallState(call, accumulator, binding, layout.stateColumns[callIndex]));
             }
@@ -142,7 +143,9 @@ final class GroupTable {
         }
         assignGroups(batch, layout.inputKeyColumns);
         for (CallState state : states) {
-            state.binding.addRows(state.accumulator, groups, batch);
+            if (!(state.accumulator instanceof SharedMoments)) {
+                state.binding.addRows(state.accumulator, groups, batch);
+            }
         }
         collectValues(batch, false);
     }
@@ -309,6 +312,20 @@ final class GroupTable {
             }
         }
         Arrays.asList(valueSets).forEach(CollectedValues::clear);
+    }
+
+    private Accumulator createAccumulator(AggregateCall call) {
+        Accumulator accumulator = Accumulators.create(call);
+        // Input states of the same arguments can differ, because one may be that of their distinct values.
+        if (!layout.hasStateInput && SharedMoments.canShare(accumulator)) {
+            for (CallState state : statesByCall.values()) {
+                Accumulator shared = SharedMoments.tryCreate(call, state.call, state.accumulator);
+                if (shared != null) {
+                    return shared;
+                }
+            }
+        }
+        return accumulator;
     }
 
     private static void addStates(CallState state, int[] groups, Batch stateRows) {
