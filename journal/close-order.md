@@ -59,3 +59,53 @@ The full close at scale 1 with seed 51877, on four workers and a quiet 32-core m
 | `fair`, with all three | 1,784 | 9.0 / 9.3 / 8.4 | 6.3 / 6.5 / 5.8 | 12 / 12 / 12 | 3.2 / 3.4 / 3.1 |
 
 The p99 fell from 67 or 68% of the time to 60 or 61%, and the median team's by a quarter. The median giant query took 5.6 / 5.0 / 4.8 s, against 5.7 / 5.1 / 4.7 s before.
+
+## Why more threads raise the p99
+
+There are two causes. One is the closed loop above, which the model puts at 5%, and which no order removes. The other is that a full worker had lowered most vectors to one thread. With spare capacity they keep
+their threads, more queries start at once, and the close takes 5 to 10% longer.
+
+A *saturation rule* removed the second: a small ticket gets its minimal vector once the workers average 128 reserved threads, and a long query gets no first 2 ms while more teams are runnable than the worker has cores.
+The setting was the same, with seed 60413 and a later engine. The host was busy during the first cluster, above all in its row with 1,784 threads.
+
+| Threads | Time (s) | p99 (s) | Narrow p99 (% of the time) |
+|---|---|---|---|
+| **256** | 9.9 / 8.3 / 8.3 | 6.1 / 5.2 / 5.4 | 42 / 37 / 36 |
+| 512 | 9.5 / 8.3 / 8.4 | 6.5 / 5.4 / 5.7 | 29 / 22 / 26 |
+| 512, with the rule | 9.4 / 8.0 / 8.2 | 6.7 / 5.2 / 5.6 | 21 / 17 / 16 |
+| 1,784, with the rule | 13.0 / 7.9 / 8.5 | 7.8 / 5.4 / 6.0 | 30 / 17 / 23 |
+| **256, `fair`** | 8.4 / 7.8 / 7.6 | 5.9 / 5.3 / 5.2 | 10.0 / 7.8 / 11.3 |
+| 512, `fair`, with the rule | 8.3 / 7.6 / 7.5 | 5.6 / 5.2 / 5.1 | 12 / 12 / 12 |
+
+## Decision
+
+The shorter loans and deadline stay. **The default stays 256 threads, so the narrow goal of 30% is missed under FIFO**, and `fair` is near its 8%. With the rule, 512 threads halve the narrow p99 for -1 to 9% of the overall one.
+That is the best candidate for a default by memory. The rule was only a prototype with a fixed threshold: it needs one by cores, and a new policy version.
+
+## A colleague's report
+
+It was sent three times from 0.5 s after another user's 100 copies, in six floods on the quiet machine. Cells are the median and range of its time over its idle time.
+
+| Option | An aggregation of 45 to 56 ms | A shuffle join of 66 to 76 ms |
+|---|---|---|
+| **Normal, with its 8 threads divided among its tasks** | 3.5 (1.0 to 8.0) | 6.1 (3.7 to 9.5) |
+| Each task may use all 8 in turn | 4.0 (1.9 to 5.7) | 5.3 (1.8 to 8.5) |
+| That, urgent, and a sixteenth instead of a quarter for overdue queries | 4.2 (0.9 to 7.2) | 6.0 (3.7 to 7.8) |
+
+**The goals of 3 and 2 are missed.** Commit b6bd0e4a has both options, and the commit that adds this section removes them. Neither threads nor the share of the CPU explain the 150 to 350 ms that the flood adds.
+Its collection pauses and the queues of the exchanges are the next suspects, and were not measured.
+
+## A full-width query under a longer flood
+
+These are the longest waits in seconds in the simulator's traces, with a flood of 600, 1,200 and 2,400 s. A starved query's would double each time.
+
+| Trace | FIFO | `backfill` | `fair` |
+|---|---|---|---|
+| Its own team's flood | 8.2, 8.6, 8.6 | 8.4, 8.9, 8.9 | 12.3, 12.8, 12.8 |
+| Other teams' flood | 6.0, 6.0, 6.0 | 14.1, 14.9, 15.8 | 5.9, 5.9, 5.9 |
+| Mixed widths | 80, 80, 80 | 443, 451, 451 | 94, 96, 98 |
+
+## Wrong guesses
+
+- **Loans to the queries that block a queue are free.** Their second and third seconds gained narrow queries nothing at 256 threads, and cost the median team over a second.
+- **A colleague's report is short of threads or of CPU.** See above.

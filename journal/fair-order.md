@@ -60,6 +60,10 @@ The goals of 3 and 2 are met only in part. The report adds 50 to 160 ms on the q
 `bin/simulate benchmark`, beside other work, gave 17,000 / 22,900 / 21,800 grants per CPU second with `fair`, against 39,600 / 36,800 / 36,500 with FIFO and about 10,000 with `backfill`.
 Each pass looks at up to six tickets of a fair team, and at one of a FIFO team. Before those candidates were cached, the rate varied from 6,000 to 31,000.
 
+Later, a pass stopped repeating a failed search, and a queue was sorted again only when its key changed. Beside other work, `fair` then made 27,000 / 36,000 / 29,000 grants per CPU second against FIFO's
+48,000 / 51,000 / 46,000. Before, under a profiler, it made 21,000 / 30,000 / 32,000, so the gain is within the noise. Nearly half of its time was the pass, which visits every fair team.
+[A later entry](close-order.md) has `fair` with 256 threads.
+
 ## Wrong guesses
 
 - **An immediate grant is most of the gain.** By itself it gains nothing: the report then waits on the workers until the whole flood has run.

@@ -8,7 +8,6 @@ import com.google.common.math.IntMath;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.protocol.Admission;
 import gangway.control.ticket.Demand;
-import gangway.control.ticket.Grant;
 import gangway.control.ticket.Priority;
 import gangway.plan.ResourceVector;
 import java.util.Comparator;
@@ -137,15 +136,15 @@ public final class AdmissionRequest {
         }
     }
 
-    /** Returns the {@link Grant#cpuRank} of a request that holds a grant. */
+    /** Returns the {@link gangway.control.ticket.Grant#cpuRank} of a request that holds a grant. */
     public int computeCpuRank() {
         if (team.fairQueue == null) {
             return 0;
         }
         return switch (priority) {
-            case URGENT -> Grant.URGENT_RANK;
-            case NORMAL -> isExpress || team.fairQueue.isLight(this) ? Grant.EXPRESS_RANK : Grant.EXPRESS_RANK + 1;
-            case BATCH -> Grant.EXPRESS_RANK + 2;
+            case URGENT -> 1;
+            case NORMAL -> isExpress || team.fairQueue.isLight(this) ? 2 : 3;
+            case BATCH -> 4;
         };
     }
 

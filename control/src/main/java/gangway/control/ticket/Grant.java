@@ -30,16 +30,6 @@ public record Grant(
         long shortQueueAgeMillis,
         int cpuRank) {
 
-    public static final int URGENT_RANK = 1;
-
-    /** The rank of a normal ticket whose user runs no other long query. */
-    public static final int EXPRESS_RANK = 2;
-
-    /** Returns whether the query runs before its team's other long ones, and so gains from each further driver. */
-    public boolean isFavored() {
-        return cpuRank == URGENT_RANK || cpuRank == EXPRESS_RANK;
-    }
-
     /** Returns each worker's part of this grant, in ascending worker order. */
     public List<WorkerGrant> splitByWorker() {
         List<WorkerGrant> parts = new ArrayList<>(fences.length);

@@ -5,6 +5,7 @@ import gangway.control.catalog.Team;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -44,14 +45,14 @@ public final class CpuTimeHistory {
     }
 
     /** Each value is in order of access, and is guarded by its own monitor. */
-    private final Map<String, LinkedHashMap<Shape, Samples>> shapesByTeam = new ConcurrentHashMap<>();
+    private final Map<String, SequencedMap<Shape, Samples>> shapesByTeam = new ConcurrentHashMap<>();
 
     /** Returns the expected CPU time over {@code estimatedNanos}: the median of 1 and the ratios of the samples that apply. */
     public double computeFactor(Shape shape, double estimatedNanos) {
         double[] ratios = new double[MAX_SAMPLE_COUNT + 1];
         ratios[0] = 1;
         int ratioCount = 1;
-        LinkedHashMap<Shape, Samples> shapes = getShapes(shape.team());
+        SequencedMap<Shape, Samples> shapes = getShapes(shape.team());
         synchronized (shapes) {
             Samples samples = shapes.get(shape);
             for (int index = 0; samples != null && index < MAX_SAMPLE_COUNT; index++) {
@@ -70,7 +71,7 @@ public final class CpuTimeHistory {
         if (estimatedNanos < 1 || cpuNanos <= 0) {
             return;
         }
-        LinkedHashMap<Shape, Samples> shapes = getShapes(shape.team());
+        SequencedMap<Shape, Samples> shapes = getShapes(shape.team());
         synchronized (shapes) {
             Samples samples = shapes.computeIfAbsent(shape, _ -> new Samples());
             samples.estimatedNanos[samples.nextIndex] = (float) estimatedNanos;
@@ -86,7 +87,7 @@ public final class CpuTimeHistory {
         shapesByTeam.keySet().retainAll(catalog.teams().keySet());
     }
 
-    private LinkedHashMap<Shape, Samples> getShapes(String team) {
+    private SequencedMap<Shape, Samples> getShapes(String team) {
         return shapesByTeam.computeIfAbsent(team, _ -> new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true));
     }
 }

@@ -7,7 +7,6 @@ import gangway.control.catalog.LeavingReplicas;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.PlanConstraints;
 import gangway.control.ticket.Demand;
-import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.node.NodeTimer;
@@ -151,7 +150,10 @@ final class PlanSelector {
     Demand getDemand(PlanConstraints constraints) {
         DistributedPlan current = requireNonNull(plan);
         long cpuNanos = current.estimatedCpuNanos();
-        boolean isSmall = constraints.allowsMinimalVector() && isSmall(current);
+        boolean isSmall = constraints.allowsMinimalVector()
+                && cpuNanos > 0
+                && cpuNanos <= MAX_MINIMAL_CPU_NANOS * current.vector().getWorkerCount()
+                && current.stages().stream().noneMatch(Stage::isSleeping);
         boolean isUnbounded = work.input() != null && cpuNanos > MAX_BUFFERED_INPUT_CPU_NANOS;
         return new Demand(
                 current.vector(),
@@ -160,23 +162,14 @@ final class PlanSelector {
                 isUnbounded ? Demand.UNBOUNDED_CPU_NANOS : cpuNanos);
     }
 
-    private static boolean isSmall(DistributedPlan plan) {
-        return plan.estimatedCpuNanos() > 0
-                && plan.estimatedCpuNanos()
-                        <= MAX_MINIMAL_CPU_NANOS * plan.vector().getWorkerCount()
-                && plan.stages().stream().noneMatch(Stage::isSleeping);
-    }
-
-    /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. See {@link Grant#isFavored}. */
+    /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */
     @Nullable
-    DistributedPlan selectPlan(Catalog catalog, ResourceVector granted, boolean isFavored) {
+    DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
         DistributedPlan preferred = selectValidPlan(catalog);
         if (granted.equals(ResourceVector.EMPTY)) {
             return null;
         }
-        DistributedPlan resized = isFavored && isSmall(preferred)
-                ? PlanResizer.shareThreads(preferred, granted.getMaxThreads())
-                : PlanResizer.limitThreads(preferred, granted.getMaxThreads());
+        DistributedPlan resized = PlanResizer.limitThreads(preferred, granted.getMaxThreads());
         sharesThreads = PlanResizer.countMinThreads(preferred) > granted.getMaxThreads();
         if (!fitsGrant(resized.vector(), granted)) {
             return null;
@@ -203,7 +196,7 @@ final class PlanSelector {
                 return PlanResizer.limitThreads(restored, granted);
             }
         }
-        return selectPlan(catalog, granted, /* isFavored= */ false);
+        return selectPlan(catalog, granted);
     }
 
     /** Returns whether tasks of the latest selected plan take turns on the threads of its grant. */

@@ -150,7 +150,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
         Catalog catalog = specification.createLayout(committedCatalog);
         DistributedPlan plan = isPlanDiscarded || isOutdated
                 ? getPlans().restorePlan(catalog, grant.vector())
-                : getPlans().selectPlan(catalog, grant.vector(), grant.isFavored());
+                : getPlans().selectPlan(catalog, grant.vector());
         return plan == null
                 ? new ReturnGrant(getPlans().getDemand(constraints))
                 : new RunPlan(plan, catalog, selectBaseVersion(committedCatalog));

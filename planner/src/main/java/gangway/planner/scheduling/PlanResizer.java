@@ -2,9 +2,7 @@ package gangway.planner.scheduling;
 
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
-import gangway.plan.Task;
 import java.util.Arrays;
-import java.util.List;
 
 /** Fits a scheduled plan into fewer threads on the same workers. */
 public final class PlanResizer {
@@ -33,31 +31,10 @@ public final class PlanResizer {
         return resizePlan(plan, ResourceVector.of(threadsByWorker));
     }
 
-    /**
-     * Like {@link #limitThreads(DistributedPlan, int)}, but each task may use all of the threads while the others wait for rows.
-     * That is faster if the tasks are busy at different times, and takes the memory of more drivers.
-     */
-    public static DistributedPlan shareThreads(DistributedPlan plan, int maxThreadCount) {
-        List<Task> tasks = plan.tasks().stream()
-                .map(task -> new Task(
-                        task.stageId(),
-                        task.worker(),
-                        Math.min(task.threadCount(), maxThreadCount),
-                        task.scans(),
-                        task.estimatedCpuNanos()))
-                .toList();
-        return replaceTasks(plan, tasks, plan.vector().limitThreads(maxThreadCount));
-    }
-
     private static DistributedPlan resizePlan(DistributedPlan plan, ResourceVector vector) {
-        return replaceTasks(
-                plan, groupTasks(plan).limitThreads(vector::getThreads).getTasks(), vector);
-    }
-
-    private static DistributedPlan replaceTasks(DistributedPlan plan, List<Task> tasks, ResourceVector vector) {
         return new DistributedPlan(
                 plan.stages(),
-                tasks,
+                groupTasks(plan).limitThreads(vector::getThreads).getTasks(),
                 vector,
                 plan.tables(),
                 plan.skippedShards(),

@@ -123,7 +123,7 @@ enum PlantedBug {
                 createEdit("admission/ExpressAdmission", "Backfill.leavesRoom(request, head)", "true");
             case RETRY_BEHIND_FAIR_HEAD ->
                 createEdit(FAIR_QUEUE, "!getQueue(pinnedHead).requests.first().equals(pinnedHead)", "false");
-            case LONG_TICKETS_OVERTAKE_THEIR_USER -> createEdit(FAIR_QUEUE, " && !request.isLong", "");
+            case LONG_TICKETS_OVERTAKE_THEIR_USER -> createEdit(FAIR_QUEUE, " || request.isLong", "");
             case PRIORITY_MISSING_FROM_SNAPSHOT ->
                 createEdit(
                         "admission/AdmissionRequest",

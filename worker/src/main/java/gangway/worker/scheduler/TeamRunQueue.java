@@ -1,6 +1,5 @@
 package gangway.worker.scheduler;
 
-import gangway.control.ticket.Grant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -11,9 +10,6 @@ final class TeamRunQueue<T> {
 
     /** After this much CPU time of short or ranked queries, the most overdue long one gets a slice, so that they cannot starve it. */
     private static final long MAX_SHORT_SERVICE_NANOS = 6_000_000;
-
-    /** An urgent query's time counts this much less, which leaves a sixteenth to overdue queries instead of a quarter. */
-    private static final int URGENT_SERVICE_DIVISOR = 5;
 
     private record Entry<T>(T thread, QueryDeadline query, int rank, long deadlineNanos) {}
 
@@ -115,11 +111,7 @@ final class TeamRunQueue<T> {
         query.chargeService(cpuNanos, nowNanos);
         committedNanos += query.getCommittedNanos();
         virtualNanos += cpuNanos / weight;
-        if (query.getRank() == Grant.URGENT_RANK) {
-            shortServiceNanos += cpuNanos / URGENT_SERVICE_DIVISOR;
-        } else if (query.isShort() || query.getRank() > 0) {
-            shortServiceNanos += cpuNanos;
-        }
+        shortServiceNanos += query.isShort() || query.getRank() > 0 ? cpuNanos : 0;
     }
 
     /** Moves the remaining threads of {@code query} to the front. */

@@ -1,0 +1,46 @@
+# Forecast a ticket's start and finish
+
+## Problem and evidence
+
+Nobody was told how long a wait would be. The goal is a factor of 2 for 80% of the tickets that wait above 2 s in a close.
+
+## Options
+
+| Question | Option | Assessment |
+|---|---|---|
+| Where | In the state machine | The notice is a replicated event, so the formula would be part of the log's format. |
+| | In coordinators | Each notice needs a read of the managers, and coordinators disagree. |
+| | **In a manager, as a reply or event leaves it** | No further message, and constant time for a notice. |
+| How | The position over the team's recent rate | There is no rate at the start of a burst, and it ignores sizes. |
+| | **The work ahead, in a fluid model of the teams' shares, times the team's recent pace** | The pace covers wrong estimates and sleeping queries. |
+
+The first and second options of each question were rejected by reasoning. The [model of the close](close-order.md#a-model-with-the-real-schedulers) chose how much of the other teams' backlog competes.
+
+| Multiple of the backlog | Notices within a factor of 2 (%) | Later reads (%) |
+|---|---|---|
+| 1 | 89 to 90 | 90 to 91 |
+| 2 | 62 | 84 |
+| 1, in a close that is three times as long | 68 | 82 |
+| 2, likewise | 76 | 67 |
+
+The multiple is 1.25. Discounting the work that stays parked on the workers gained nothing. With `fair`, the model reached only 71% and 59%; that was not measured on real processes.
+
+## Measurements
+
+Four workers ran on a quiet 32-core machine, in three clusters. An administrator read `gangway.tickets` four times a second. Cells are the percentages within a factor of 2 of the real remaining wait,
+for the 800 to 2,100 tickets that waited above 2 s. Month-end had scale 2 and 4,000 clients, and nothing was tuned on it.
+
+| Workload | Notice | First read | All reads with over 1 s left | Finish, with over 2 s left |
+|---|---|---|---|---|
+| Full close, second on the cluster | 72 / 74 / 60 | 93 / 84 / 80 | 80 / 83 / 77 | 78 / 74 / 74 |
+| Month-end, after six full closes | 91 / 96 / 79 | 87 / 90 / 84 | 45 / 63 / 34 | 69 / 70 / 65 |
+| Full close, first on the cluster | 2 / 15 / 22 | 2 / 5 / 28 | 0 / 1 / 23 | 25 / 31 / 44 |
+
+**The goal is met for a ticket's first read on a warm cluster, and missed otherwise.** In a first close the median forecast is 3 to 20 times too long. The probable cause is the pace of the first seconds, in which
+the JVMs compile, so that it predicts a slowness that soon ends. Month-end at scale 0.7 on 8 overloaded cores had the same error: 11%, and 5 to 7 times too long. Its workers used only a third of
+those cores, so the estimated work was not what the tickets waited for. A pace by the number of grants is the next thing to try.
+
+## Wrong guesses
+
+- **An interval without a grant at its end has no information.** Dropping it lost the lookups that had ended inside it, and run times were forecast 50 times too long.
+- **One pace fits waits and run times.** Behind a sleeping query, a count of 100 rows was to take 5 s. A run time is now at most twice the model's, or twice the team's recent ones.
