@@ -106,12 +106,12 @@ final class AdministrationClients {
                 1);
     }
 
-    private void verifyValue(SqlSession session, String name, String sql, long expectedValue) {
+    void verifyValue(SqlSession session, String name, String sql, long expectedValue) {
         Reply<List<Long>> reply = session.queryRows(sql, row -> row.getLong(1));
         history.appendEvent(Query.compareAnswers(reply.call(), name, List.of(expectedValue), reply.value()));
     }
 
-    private static Call sendStatement(SqlSession session, String sql) {
+    static Call sendStatement(SqlSession session, String sql) {
         return session.sendRequest(0L, connection -> executeUpdate(connection, sql))
                 .call();
     }

@@ -113,6 +113,8 @@ public final class Workload implements AutoCloseable {
                     1000,
                     session -> administration.changeLayout(session, cycle)));
         }
+        extraClients.add(new Client(
+                "admin", endpoints::drawCoordinatorIndex, 1000, new HotKeyClient(history, administration)::runStep));
     }
 
     /** Adds a team that exhausts the memory of coordinators and workers. It precedes {@link #startClients}. */
