@@ -81,6 +81,8 @@ public final class HotKeyMonitor {
                 LOG.debug(
                         "A search for hot keys will be repeated after SQLSTATE {}",
                         exception.getState().getCode());
+            } catch (RuntimeException exception) {
+                LOG.error("A search for hot keys has failed, and will be repeated", exception);
             }
         }
     }

@@ -230,8 +230,7 @@ final class JoinAssembler {
                     yield rows.repartitionRows(
                             keys, new Partitioning.HotKeys(strategy.hotKeyHashes(), /* isReplicated= */ isBuild));
                 }
-                Spreading target = requireNonNull(
-                        (isBuild ? join.probe() : join.build()).locality().spreading());
+                Spreading target = requireNonNull(strategy.target());
                 yield rows.spreadRows(
                         keys.subList(0, target.keys().size()),
                         movement == JoinStrategy.Movement.SPREAD ? keys.getLast() : null,

@@ -11,6 +11,7 @@ import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinStrategy.Movement;
 import gangway.sql.algebra.Nullability;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +188,46 @@ final class JoinStrategies {
                     Movement.REPARTITION,
                     partitionBy(keys, KeyPair::build, taskCount),
                     keys);
+            if (spreadKeys.isEmpty()) {
+                addRespreadingStrategy(spreading, keys, spreadSide, taskCount);
+            }
+        }
+    }
+
+    /** Adds the strategy that divides the hot keys of both sides by the best other join key, and leaves the other keys in their shards. */
+    private void addRespreadingStrategy(
+            Spreading spreading, List<KeyPair> keys, Function<KeyPair, Expression> spreadSide, int taskCount) {
+        List<Expression> probeKeys = Lists.transform(keys, KeyPair::probe);
+        List<Expression> buildKeys = Lists.transform(keys, KeyPair::build);
+        KeyPair spreadKey = condition.getPartitionKeys().stream()
+                .filter(key -> !keys.contains(key))
+                .max(Comparator.comparingDouble(
+                        key -> context.estimateValues(spreadSide.apply(key)).distinctCount()))
+                .orElse(null);
+        if (spreadKey == null
+                || !hasOrigin(probe, probeKeys, spreading.shardCount())
+                || !hasOrigin(build, buildKeys, spreading.shardCount())) {
+            return;
+        }
+        Locality shards = Locality.createPartitioned(spreading.shardCount(), List.of(), taskCount);
+        Locality probeLocality = shards.withSpreading(spreading.withKeys(probeKeys, List.of(spreadKey.probe())));
+        Locality buildLocality = shards.withSpreading(spreading.withKeys(buildKeys, List.of(spreadKey.build())));
+        double share = spreading.estimateLargestShare()
+                * context.estimateValues(spreadSide.apply(spreadKey)).estimateLargestShare(true);
+        double joinWork = estimateJoinWork(
+                context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
+        double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, share))
+                + estimateMovement(probe, Movement.SPREAD, share, taskCount, /* isAligned= */ true)
+                + estimateMovement(build, Movement.SPREAD, share, taskCount, /* isAligned= */ true);
+        if (Double.isFinite(cost)) {
+            strategies.add(new JoinStrategy(
+                    Movement.SPREAD,
+                    Movement.SPREAD,
+                    Stream.concat(keys.stream(), Stream.of(spreadKey)).toList(),
+                    List.of(),
+                    spreading,
+                    deriveLocality(probeLocality, buildLocality),
+                    cost));
         }
     }
 
@@ -225,6 +266,7 @@ final class JoinStrategies {
                     isProbeSpread ? movement : Movement.NONE,
                     Stream.concat(keys.stream(), spreadKeys.stream()).toList(),
                     List.of(),
+                    spreading,
                     isSpreadFirst
                             ? deriveLocality(spread.locality, movedLocality)
                             : deriveLocality(movedLocality, spread.locality),
@@ -278,7 +320,7 @@ final class JoinStrategies {
                     + estimateMovement(probe, Movement.REPARTITION, 0, taskCount, /* isAligned= */ false)
                     + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount, /* isAligned= */ false);
             strategies.add(new JoinStrategy(
-                    Movement.REPARTITION, Movement.REPARTITION, List.of(key), hotKeyHashes, locality, cost));
+                    Movement.REPARTITION, Movement.REPARTITION, List.of(key), hotKeyHashes, null, locality, cost));
         }
     }
 
@@ -305,7 +347,7 @@ final class JoinStrategies {
                 + estimateMovement(probe, probeMovement, probeShare, taskCount, isAligned)
                 + estimateMovement(build, buildMovement, buildShare, taskCount, isAligned);
         if (Double.isFinite(cost)) {
-            strategies.add(new JoinStrategy(probeMovement, buildMovement, keys, List.of(), locality, cost));
+            strategies.add(new JoinStrategy(probeMovement, buildMovement, keys, List.of(), null, locality, cost));
         }
     }
 

@@ -54,6 +54,11 @@ public final class HotKeyMapBuilder {
         return new HotKeyMap(shardsByKeyHash);
     }
 
+    /** A key can exceed the table, because the keys are counted later than the shards. */
+    private static int countParts(KeyCounts table, long keyHash) {
+        return (int) Math.ceil(Math.min(table.measureKey(keyHash), table.shardRowCounts().length) / PART_SIZE);
+    }
+
     private static List<HotKey> findHotKeys(List<KeyCounts> tables) {
         return tables.stream()
                 .flatMap(table -> table.descriptionsByKeyHash().keySet().stream())
@@ -61,7 +66,7 @@ public final class HotKeyMapBuilder {
                 .map(hash -> new HotKey(
                         hash,
                         tables.stream()
-                                .mapToInt(table -> (int) Math.ceil(table.measureKey(hash) / PART_SIZE))
+                                .mapToInt(table -> countParts(table, hash))
                                 .max()
                                 .orElseThrow(),
                         tables.stream()
