@@ -1,1 +1,98 @@
 # Spreading hot keys
+
+## Problem
+
+All rows of a key were in one shard. In the full close, one contract has 6% of the rows, so on 400 workers its shard had 27 times the mean. At scale 25, one of
+its replicas was runnable for 57.1 of the close's 57.9 s ([where the time goes](where-the-time-goes.md)). [Scheduling by work](scheduling-by-work.md) cannot help,
+because only three workers have the rows. The solution had to need no DDL, and must not turn local joins and windows into shuffles.
+
+## The layout
+
+A map gives each hot key a list of shards, and the hash of a spread column chooses among them. Keys are identified by their hashes, so composite and text
+keys cost the same as integers, and a collision only makes another key hot.
+
+`ScaleOutTest` counts the rows that the busiest worker scans, over the mean. Sizes are in mean shards.
+
+| Least hot key | Largest part | 400 workers, scale 4 | 1,000 workers, scale 4 | Streams on 400 (thousands) |
+|---|---|---|---|---|
+| No map | | 4.54 | 10.1 | 131 |
+| 0.5 | 0.5 | 2.69 | 3.17 | 138 |
+| 0.25 | 0.5 | 2.35 | 2.11 | 139 |
+| **0.125** | **0.5** | **2.06** | **2.14** | **141** |
+| 0.25 | 0.25 | 2.30 | 2.10 | 142 |
+| 0.125 | 0.25 | 2.04 | 2.09 | 144 |
+
+Smaller parts gain nothing, but moving small keys whole does: they fill the gaps that the parts leave. Tasks grow by 7%.
+
+**The busiest worker stays at twice the mean, and keys are not the cause.** The 90th percentile is 1.9 with and without a map. The schema gives the account tables
+a tenth as many shards as there are workers, so 30% of the workers do all of the medium queries' scans. Only more shards or more replicas would change that.
+
+## Plans
+
+The property is a component of `Locality` beside the old `keys`, which are empty for spread rows. The first commit (8f7eb5e0) had only that, and was correct:
+every rule shuffled. Four ways to move only the hot keys were considered.
+
+| Option | Why not |
+|---|---|
+| Scan a table twice, once for hot and once for other keys | Works only directly above a scan, since a finished stage has one consumer |
+| Materialize the rows, and read them twice | Two more stages, and all rows are stored |
+| An exchange inside a stage | All tasks would send before any receives, which needs unbounded buffers |
+| **An ordinary exchange whose consumers run beside the producers** | Chosen. It costs a second task on each worker and one encoding of each row. |
+
+A stage states where its rows already are (`RowOrigin`). The scheduler prefers the same worker for a partition on both sides, and derives each producer's streams
+from the two maps: about 2.4 for each worker in the close, instead of one for each consumer. Correctness does not depend on the choice of workers, and a row
+without a stream fails the query. One mechanism thus serves joins on the key alone, outer joins, different maps, groups, windows and `count(DISTINCT key)`.
+
+A second schema was written after the planner: 5 million events, 1 million sessions and 60,000 tenants in 24 shards on 8 workers, with 40% and 5% of the rows in two tenants.
+These are medians of five runs of `EXPLAIN ANALYZE`, in CPU milliseconds, on a loaded machine. *Longest* sums the busiest task of each stage.
+
+| Query | Total, unspread | Total, spread | Longest, unspread | Longest, spread |
+|---|---|---|---|---|
+| Scan and sum | 24 | 23 | 8 | 4 |
+| Join on the key and the spread column | 101 | 81 | 26 | 13 |
+| Join on the key and another column, as a full shuffle | 134 | 259 | 36 | 41 |
+| Join on the key alone | 150 | 169 | 55 | 28 |
+| Left join from the tenants | 43 | 48 | 11 | 8 |
+| Anti join from the tenants | 29 | 29 | 7 | 5 |
+| Group by the key | 79 | 38 | 16 | 8 |
+| Group by the key and the day | 145 | 167 | 30 | 25 |
+| `count(DISTINCT)` for each key | 205 | 190 | 80 | 32 |
+| `count(DISTINCT key)` | 41 | 51 | 12 | 11 |
+| Top three of each key | 170 | 165 | 29 | 38 |
+| Running total of each key | 444 | 548 | 191 | 265 |
+| `lag` by the key and the spread column | 528 | 448 | 197 | 66 |
+| Average of the key, as a window | 436 | 193 | 124 | 34 |
+| Lookup of the hot key | 2 | 10 | 2 | 2 |
+
+The third row led to one more join strategy, which divides both sides' hot keys by the other column and leaves the rest in place. Its gain was not timed. **A running total by the key
+is a quarter slower than before**: the hot key is still sorted by one task, and now has to get there. It needs a window that divides a partition by ranges.
+
+## The policy
+
+- **The statistics only trigger.** They hold eight values for each column, and nothing for composite keys, while 400 shards need over a hundred keys. So the shards' row counts
+  start a `GROUP BY` on the key, which took 24 ms of CPU time for a million rows, against 428 ms for their rewrite.
+- **The first map precedes all joins.** The distinct-value sketches tell which columns of two tables have the same values, and which are unique. That found `consignment_id` in the close, and
+  `sessions.id` with `events.session` in the second schema. Joins and windows replace a column once they have moved twice the rows that a rewrite costs.
+- **A joined column may depend on the key**, as an account does on a contract, and would then divide nothing. Such a column has a value as frequent as the hot key, which excludes it.
+- **Dropping the spread column moves no row.** The map stays, the rows of a key are then in any of its shards, and the policy chooses a new column. Rewriting first would not work inside a transaction.
+
+## Measurements
+
+The full close at scale 1 on 24 pinned workers, in seconds. Every answer was checked.
+
+| Share of the hot key | Close of the cluster | Unspread (78bcbc7e) | Spread, first policy |
+|---|---|---|---|
+| 0.5 | First | 29.6 / 31.7 / 32.9 | 25.1 / 25.4 / 22.8 |
+| 0.5 | Third | 13.5 / 15.0 / 15.7 | 12.7 / 18.1 / 17.9 |
+| 0 | Fourth | 13.0 / 13.1 / 12.6 | 11.2 / 14.7 / 11.4 |
+| 0.02 | Fifth | | 12.2 / 20.3 / 10.1 |
+| 0.12 | Sixth | | 12.7 / 13.2 / 9.7 |
+
+The slow runs of the first policy had layout changes during the closes; see below.
+
+## Wrong guesses
+
+- **Tables with the same hottest key belong together.** With four data sets in four schemas of one cluster, each load rewrote the earlier ones, or waited for their rate limits. In two of three
+  runs the last data set was not yet spread when the closes began, and changes went on for one to two minutes. Now a likeness counts only inside a schema, and a table whose map suits it is rewritten only for a join that has run.
+- **DuckDB is a safe reference for random plans.** It loses outer rows whose correlated value is NULL if the subquery of `NOT IN` materializes a CTE. PostgreSQL agreed with Gangway in the three cases
+  that were checked, so the test now lets DuckDB inline the CTE.

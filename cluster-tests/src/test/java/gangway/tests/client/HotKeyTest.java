@@ -2,11 +2,14 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.tests.fixture.GangwayCommand;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** Each table has a copy with the suffix {@code _model}, which is not spread. A query must give the same rows on both. */
@@ -125,6 +128,32 @@ class HotKeyTest extends ClientTestBase {
         client.execute("ALTER TABLE visits SET (spread_by = 'none')");
         client.assertRows(keysSql);
         client.assertRows("SELECT count(*) FROM visits WHERE site = 1 AND email = 'bot'", "150000");
+    }
+
+    @Test
+    void readsThePastAndRestoresABackupAcrossLayouts(@TempDir Path directory) throws SQLException, IOException {
+        client.execute(
+                "CREATE TABLE calls WITH (shards = 7, spread_by = 'none') DISTRIBUTED BY (account) AS SELECT n AS id, -n AS trunk, %s AS account FROM generate_series(1, 220000) n"
+                        .formatted(ACCOUNT_SQL),
+                "CREATE SNAPSHOT unspread FOR TABLE calls",
+                "ALTER TABLE calls SET (spread_by = 'id')");
+        client.waitForRows("SELECT count(*) FROM gangway.hot_keys WHERE table_name = 'calls'", "2");
+        client.execute("CREATE SNAPSHOT by_id FOR TABLE calls");
+        String url = "postgresql://admin@127.0.0.1:%s/gangway".formatted(getSqlPort(0));
+        Path backup = directory.resolve("backup");
+        GangwayCommand.runGangway("backup", "--directory", backup, "--url", url).requireSuccess();
+        client.execute("ALTER TABLE calls SET (spread_by = 'trunk')");
+
+        GangwayCommand.runGangway(
+                        "restore", "--directory", backup, "--url", url, "--table", "public.calls", "--as", "restored")
+                .requireSuccess();
+
+        client.waitForRows("SELECT DISTINCT spread_column FROM gangway.hot_keys WHERE table_name = 'restored'", "id");
+        for (String copy : List.of("calls FOR SNAPSHOT unspread", "calls FOR SNAPSHOT by_id", "restored")) {
+            client.assertRows(
+                    "SELECT count(*) FROM calls a JOIN %s AS b USING (account, id)".formatted(copy), "198000");
+            client.assertRows("SELECT trunk FROM %s WHERE account = 7 AND id = 1001".formatted(copy), "-1001");
+        }
     }
 
     @Test
