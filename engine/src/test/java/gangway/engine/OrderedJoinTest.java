@@ -1,6 +1,7 @@
 package gangway.engine;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.plan.node.JoinKey;
@@ -26,7 +27,7 @@ class OrderedJoinTest {
     @MethodSource("generateSeeds")
     void givesTheSameRowsForOrderedAndShuffledInput(int seed) {
         Random random = new Random(KeyHash.hashLong(seed));
-        JoinType type = JoinType.values()[seed % JoinType.values().length];
+        JoinType type = Iterables.get(Iterables.cycle(JoinType.values()), seed);
         int rowCount = seed % 7 == 0 ? 70_000 : 9000 + random.nextInt(9000);
         // The last step spreads the keys over nearly all 64 bits.
         long step = TestRows.drawElement(random, List.of(1000L, 1L << 22, Long.MAX_VALUE / rowCount * 2));

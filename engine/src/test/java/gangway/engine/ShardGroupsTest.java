@@ -3,6 +3,7 @@ package gangway.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.engine.context.BatchSource;
@@ -36,7 +37,7 @@ class ShardGroupsTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void givesTheSameRowsAsWithoutShards(int seed) {
-        TestHost.Mode mode = TestHost.Mode.values()[seed % TestHost.Mode.values().length];
+        TestHost.Mode mode = Iterables.get(Iterables.cycle(TestHost.Mode.values()), seed);
         TestHost sharded = new ShardedHost(mode);
         TestHost plain = new TestHost(mode);
 

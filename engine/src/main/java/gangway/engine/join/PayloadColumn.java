@@ -59,12 +59,16 @@ final class PayloadColumn {
         firstCodes = new int[batches.size()];
         Dictionary concatenated =
                 type.getRepresentation() == TypeKind.Representation.TEXT ? concatenateText(batches, firstCodes) : null;
-        boolean mergesEntries = concatenated != null
+        if (concatenated != null
                 && firstCodes.length > 0
                 && firstCodes[firstCodes.length - 1] > 0
-                && concatenated.getSize() <= rows.getRowCount() / MIN_ROWS_PER_MERGED_ENTRY;
-        codeByEntry = mergesEntries ? new int[concatenated.getSize()] : null;
-        dictionary = codeByEntry == null ? concatenated : mergeEntries(concatenated, codeByEntry);
+                && concatenated.getSize() <= rows.getRowCount() / MIN_ROWS_PER_MERGED_ENTRY) {
+            codeByEntry = new int[concatenated.getSize()];
+            dictionary = mergeEntries(concatenated, codeByEntry);
+        } else {
+            codeByEntry = null;
+            dictionary = concatenated;
+        }
         if (dictionary != null
                 || rows.getRange(columnIndex) != null
                 || type.getRepresentation() == TypeKind.Representation.DOUBLE) {
