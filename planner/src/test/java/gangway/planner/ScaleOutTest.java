@@ -86,14 +86,14 @@ class ScaleOutTest {
     @ParameterizedTest(name = "workers={0} scale={1} spreadsHotKeys={2}")
     @CsvSource(textBlock = """
             # workers, scale, spreads, tasks,  streams, GB,   the busiest worker's rows over the mean, the longest task in ms
-            24,        1,     false,   6700,   14000,   23,   1.65, 250
-            400,       4,     false,   64000,  145000,  95,   5,    400
-            400,       25,    false,   70000,  550000,  560,  4.5,  650
-            1000,      4,     false,   195000, 375000,  195,  10.5, 400
-            1000,      62,    false,   290000, 1700000, 2700, 9,    1600
-            400,       4,     true,    68000,  152000,  95,   2.3,  400
-            400,       25,    true,    77000,  570000,  560,  2.3,  650
-            1000,      4,     true,    205000, 395000,  200,  2.3,  400
+            24,        1,     false,   6700,   14000,   18,   1.65, 250
+            400,       4,     false,   64000,  235000,  70,   5,    300
+            400,       25,    false,   74000,  1120000, 425,  4.5,  650
+            1000,      4,     false,   184000, 660000,  82,   10.5, 250
+            1000,      62,    false,   225000, 7000000, 1110, 9,    1600
+            400,       4,     true,    68000,  248000,  77,   2.3,  300
+            400,       25,    true,    82000,  1180000, 465,  2.3,  650
+            1000,      4,     true,    195000, 680000,  91,   2.3,  250
             """)
     void boundsTheCostOfACloseOnBusyWorkers(
             int workerCount,

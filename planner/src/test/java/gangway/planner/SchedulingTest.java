@@ -19,6 +19,7 @@ import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.planner.scheduling.PlanResizer;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingTest {
@@ -189,7 +191,7 @@ class SchedulingTest {
                 "INSERT INTO facts SELECT parent_id, id FROM facts"
             })
     void connectsWideExchangeOnlyAlongRowsAndColumns(String sql) {
-        int sideLength = 32;
+        int sideLength = 33;
         FakeCatalog catalog = createFacts(sideLength * sideLength, 10_000_000_000L);
 
         List<Stage> stages = catalog.planQuery(planner, sql).stages();
@@ -330,6 +332,28 @@ class SchedulingTest {
                 .hasSize(2);
         assertThat(createFacts(400, 1_000_000L).planQuery(planner, sql).stages())
                 .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 600000000, 2", "1024, 10000000000, 2", "1025, 10000000000, 3"})
+    void shufflesLongStreamsDirectlyUnlessWorkersWouldHaveTooManyPeers(int workerCount, long rowCount, int stageCount) {
+        DistributedPlan plan = createFacts(workerCount, rowCount)
+                .planQuery(planner, "INSERT INTO facts SELECT parent_id, id FROM facts");
+
+        assertThat(plan.stages()).hasSize(stageCount);
+    }
+
+    @Test
+    void boundsTheBytesOfAConsumerOnBusyCluster() throws IOException {
+        FakeCatalog catalog = FullClose.createCatalog(400, /* scale= */ 4, /* spreadsHotKeys= */ false);
+
+        DistributedPlan plan = catalog.bindQuery(
+                        planner, "SELECT consignee_name, count(*) FROM consignments GROUP BY 1")
+                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(), _ -> 5e9));
+
+        assertThat(plan.stages().getFirst().estimatedOutputBytes()
+                        / plan.getRootStage().workers().length)
+                .isBetween(32e6, 68e6);
     }
 
     @Test

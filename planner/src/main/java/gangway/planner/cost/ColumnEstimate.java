@@ -155,6 +155,18 @@ public record ColumnEstimate(
                 distinctCount, domainSize, sourceRowCount, nullFraction, minimum, maximum, byteCount, Map.of());
     }
 
+    public ColumnEstimate withByteCount(double newByteCount) {
+        return new ColumnEstimate(
+                distinctCount,
+                domainSize,
+                sourceRowCount,
+                nullFraction,
+                minimum,
+                maximum,
+                newByteCount,
+                frequentFractions);
+    }
+
     public ColumnEstimate withNullFraction(double fraction) {
         return new ColumnEstimate(
                 distinctCount, domainSize, sourceRowCount, fraction, minimum, maximum, byteCount, frequentFractions);

@@ -20,6 +20,15 @@ public final class Costs {
     /** The work of a stream with one message, on both sides and with TLS. See journal/wide-exchanges.md. */
     private static final double STREAM_WORK = 200_000;
 
+    /**
+     * The work of TCP and TLS between hosts, on both sides, for each byte of the rows' estimated size. It was measured on the same
+     * network as {@link #STREAM_WORK}. See journal/shuffled-bytes.md.
+     */
+    private static final double NETWORK_BYTE_WORK = 5;
+
+    /** The most shuffled bytes that a task should receive for each core. More would occupy its link for long, and may spill. */
+    private static final double MAX_RECEIVED_BYTES_PER_CORE = 64 << 20;
+
     /** The work of a task without rows or streams. See journal/task-cost.md. */
     private static final double EMPTY_TASK_WORK = 700_000;
 
@@ -73,6 +82,11 @@ public final class Costs {
     /** Returns the work of either sending or receiving rows. */
     public static double estimateTransfer(double rowCount, double rowBytes) {
         return rowCount * (5 + rowBytes / 3);
+    }
+
+    /** Returns the work that sending {@code byteCount} bytes to another host adds to {@link #estimateTransfer}, on both sides. */
+    public static double estimateNetworkWork(double byteCount) {
+        return NETWORK_BYTE_WORK * byteCount;
     }
 
     /**
@@ -131,11 +145,16 @@ public final class Costs {
                         || 3 * taskWork * taskWork < 2 * backlogNanos * estimateTaskOverhead(taskWork, streamCount));
     }
 
-    /** Returns whether two steps cost less than one, for producers and consumers in the given parts of the worker grid. */
-    public static boolean isForwardingCheaper(
-            double transferWork, int producerCount, int consumerCount, int gridRowCount, int gridColumnCount) {
-        return 2 * transferWork + estimateForwardedOverhead(producerCount, consumerCount, gridRowCount, gridColumnCount)
-                < estimateDirectOverhead(producerCount, consumerCount);
+    /**
+     * Returns what a second step costs, relative to the direct streams that it replaces, for producers and consumers in the given
+     * parts of the worker grid.
+     *
+     * @param copyWork the work of sending and receiving the rows once more
+     */
+    public static double estimateForwardingRatio(
+            double copyWork, int producerCount, int consumerCount, int gridRowCount, int gridColumnCount) {
+        return (copyWork + estimateForwardedOverhead(producerCount, consumerCount, gridRowCount, gridColumnCount))
+                / estimateDirectOverhead(producerCount, consumerCount);
     }
 
     /** Returns the cost of sending each consumer all rows, directly or through one task, whichever is cheaper. */
@@ -210,6 +229,16 @@ public final class Costs {
         double taskWork = Math.min(MAX_COMBINED_WORK, Math.sqrt(2 * backlogNanos * (EMPTY_TASK_WORK + streamWork)));
         double minCount = Math.min(idleCount / 3.0, MAX_BUSY_STREAM_OVERHEAD * work / streamWork);
         return Math.clamp(Math.round(Math.max(work / taskWork, minCount)), 1, idleCount);
+    }
+
+    /**
+     * Returns the fewest tasks that should share {@code byteCount} shuffled bytes, however busy the workers are. Their streams
+     * cost at most half as much as the bytes.
+     */
+    public static int chooseMinTaskCount(double byteCount, int streamsPerTask, int coreCount) {
+        double affordableCount = estimateNetworkWork(byteCount) / (2 * STREAM_WORK * streamsPerTask);
+        return (int) Math.max(
+                1, Math.min(Math.ceil(byteCount / (MAX_RECEIVED_BYTES_PER_CORE * coreCount)), affordableCount));
     }
 
     /** Returns the thread count that minimizes {@code taskWork / threadCount + THREAD_WORK * threadCount}. */

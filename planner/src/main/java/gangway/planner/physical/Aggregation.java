@@ -167,6 +167,17 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
                     };
             columns.add(input.context().createColumn(type, valueCount));
         }
+        if (step.emitsStates() && !isDecomposable()) {
+            // A row has a value of only one set, and the columns of the others are not encoded.
+            int setCount = getCollectedArguments().size();
+            for (int position : PartialLayout.of(Lists.transform(keys, Expression::type), calls)
+                    .getValueColumns()) {
+                input.context()
+                        .updateEstimate(
+                                columns.get(position).index(),
+                                estimate -> estimate.withByteCount(estimate.byteCount() / setCount));
+            }
+        }
         return input.addNode(
                 node,
                 columns,

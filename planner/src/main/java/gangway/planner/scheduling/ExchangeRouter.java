@@ -31,6 +31,12 @@ final class ExchangeRouter {
     /** The direct streams of many wider exchanges would in time connect all pairs of workers. */
     private static final int MAX_DIRECT_WIDTH_WITHOUT_MESH = 64;
 
+    /** Without a mesh, direct streams may need new connections, so they must cost this many times less than forwarding. */
+    private static final double MAX_RATIO_WITHOUT_MESH = 1.5;
+
+    /** A TLS connection that has carried rows keeps 200 KiB of buffers, so this many peers take 200 MiB of a worker's heap. */
+    private static final int MAX_CONNECTED_WORKER_COUNT = 1024;
+
     private final WorkerGrid grid;
 
     ExchangeRouter(WorkerGrid grid) {
@@ -55,17 +61,22 @@ final class ExchangeRouter {
             return null;
         }
         double transferWork = Costs.estimateTransfer(producer.template.rowCount(), producer.template.rowBytes());
-        boolean isRequired = isTooWide(producers.length, consumers.length)
+        double copyWork = 2 * transferWork
+                + Costs.estimateNetworkWork(producer.template.rowCount() * producer.template.rowBytes());
+        double maxRatio = getMaxForwardingRatio(producers.length, consumers.length);
+        boolean isRequired = Double.isInfinite(maxRatio)
                 || (reader instanceof TopN
                         && consumers.length == 1
                         && producers.length >= MIN_MERGE_TREE_WIDTH
                         && transferWork > Costs.MAX_COMBINED_WORK);
-        if (isRequired || Costs.isForwardingCheaper(0, producers.length, consumers.length, 1, 1)) {
+        if (isRequired
+                || Costs.estimateForwardingRatio(copyWork, producers.length, consumers.length, 1, 1) < maxRatio) {
             List<int[]> rows = grid.groupByRow(producers);
             List<int[]> columns = grid.groupByColumn(consumers);
             if (isRequired
-                    || Costs.isForwardingCheaper(
-                            transferWork, producers.length, consumers.length, rows.size(), columns.size())) {
+                    || Costs.estimateForwardingRatio(
+                                    copyWork, producers.length, consumers.length, rows.size(), columns.size())
+                            < maxRatio) {
                 StageDraft forwarder = new StageDraft(new StageTemplate(
                         createForwardingRoot(producer, reader, consumers.length == 1),
                         producer.template.output(),
@@ -84,11 +95,19 @@ final class ExchangeRouter {
         return null;
     }
 
-    private boolean isTooWide(int producerCount, int consumerCount) {
+    /** Returns how much forwarding may cost, relative to the direct streams that it replaces. */
+    private double getMaxForwardingRatio(int producerCount, int consumerCount) {
         int width = Math.max(producerCount, consumerCount);
-        return grid.getWorkerCount() > Costs.MAX_FULL_MESH_WORKER_COUNT
-                ? width > MAX_DIRECT_WIDTH_WITHOUT_MESH
-                : width > MAX_DIRECT_WIDTH && Math.min(producerCount, consumerCount) == 1;
+        boolean hasSingleTask = Math.min(producerCount, consumerCount) == 1;
+        if (grid.getWorkerCount() <= Costs.MAX_FULL_MESH_WORKER_COUNT) {
+            return hasSingleTask && width > MAX_DIRECT_WIDTH ? Double.POSITIVE_INFINITY : 1;
+        }
+        if (width <= MAX_DIRECT_WIDTH_WITHOUT_MESH) {
+            return 1;
+        }
+        return hasSingleTask || grid.getWorkerCount() > MAX_CONNECTED_WORKER_COUNT
+                ? Double.POSITIVE_INFINITY
+                : MAX_RATIO_WITHOUT_MESH;
     }
 
     private void connectSteps(StageDraft producer, StageDraft forwarder, List<int[]> rows, List<int[]> columns) {

@@ -286,7 +286,7 @@ final class WorkerAssigner {
     private int[] chooseFreeWorkers(StageDraft stage, BitSet eligibleWorkers) {
         int[] candidates = findUsedWorkers(eligibleWorkers);
         boolean isBusy = stage.work >= SMALL_STAGE_WORK && !stage.isSleeping && loads.getBacklogNanos() > 0;
-        int taskCount = Math.min(chooseTaskCount(stage, isBusy), candidates.length);
+        int taskCount = Math.min(chooseTaskCount(stage, isBusy, layout.getCoreCount(candidates[0])), candidates.length);
         if (taskCount == 1 && stage.producers.size() == 1) {
             int[] producers = stage.producers.getFirst().workers;
             if (producers.length == 1 && eligibleWorkers.get(producers[0])) {
@@ -303,17 +303,24 @@ final class WorkerAssigner {
         return chooseWorkers(candidates, taskCount);
     }
 
-    private int chooseTaskCount(StageDraft stage, boolean isBusy) {
+    private int chooseTaskCount(StageDraft stage, boolean isBusy, int coreCount) {
         if (!stage.template.hasFreeWidth()) {
             return 1;
         }
         int producerCount = 1;
+        int streamsPerTask = 0;
+        double shuffledBytes = 0;
         for (StageDraft producer : stage.producers) {
             producerCount = Math.max(producerCount, producer.workers.length);
+            if (!producer.template.output().keyColumns().isEmpty()) {
+                streamsPerTask += producer.workers.length;
+                shuffledBytes += producer.template.rowCount() * producer.template.rowBytes();
+            }
         }
-        return isBusy
+        int taskCount = isBusy
                 ? Costs.chooseBusyTaskCount(stage.work, producerCount, grid.getWorkerCount(), loads.getBacklogNanos())
                 : Costs.chooseTaskCount(stage.work, producerCount, grid.getWorkerCount());
+        return Math.max(taskCount, Costs.chooseMinTaskCount(shuffledBytes, Math.max(1, streamsPerTask), coreCount));
     }
 
     /** Returns those of {@code eligibleWorkers} that the query uses already, or all of them if it uses none. */
