@@ -104,12 +104,14 @@ final class TableActivity {
     private List<Object> describeState() {
         Distribution.Hashed layout = (Distribution.Hashed) table.definition().distribution();
         LayoutChange change = table.layoutChange();
-        boolean needsRepeat = change != null
-                && (!change.request().isAutomatic()
-                        || (change.outcome() != null && change.outcome().error() != null));
+        Object repeatedChangeId = countedState.isEmpty() ? 0L : countedState.getLast();
+        // A user's change may have replaced the automatic one, or that may have failed.
+        if (change != null && (!change.request().isAutomatic() || (change.outcome() != null && change.outcome().error() != null))) {
+            repeatedChangeId = change.id();
+        }
         return List.of(
                 layout.withSpread(layout.spread().withoutHotKeys()),
                 !layout.getHotKeys().isEmpty() && table.definition().findSpreadColumn() == null,
-                needsRepeat ? change.id() : countedState.isEmpty() ? 0L : countedState.getLast());
+                repeatedChangeId);
     }
 }
