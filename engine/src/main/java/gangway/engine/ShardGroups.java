@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardGroups {
     /** Each of {@code keys} lists output columns that hold the distribution key of the shard from which a row stems. */
-    private record Locality(int shardCount, BitSet shards, List<List<Integer>> keys) {
+    private record Locality(int layoutId, BitSet shards, List<List<Integer>> keys) {
         Locality mapKeys(IntUnaryOperator outputByInput) {
             return new Locality(
-                    shardCount,
+                    layoutId,
                     shards,
                     keys.stream()
                             .map(key ->
@@ -155,14 +155,14 @@ final class ShardGroups {
         }
         BitSet shards = new BitSet();
         Arrays.stream(scanned.shards()).forEach(shards::set);
-        return new Locality(scanned.shardCount(), shards, List.of(scanned.keyColumnIds()))
+        return new Locality(scanned.layoutId(), shards, List.of(scanned.keyColumnIds()))
                 .mapKeys(columnId -> Iterables.indexOf(scan.columns(), column -> column.id() == columnId));
     }
 
     private static @Nullable Locality findJoinLocality(PlanNode.Join join, Locality probe, Locality build) {
         // A NULL in the comparison of NOT IN affects the rows of every shard.
         if (join.type() == JoinType.NULL_AWARE_MARK
-                || probe.shardCount != build.shardCount
+                || probe.layoutId != build.layoutId
                 || probe.keys.stream()
                         .noneMatch(probeKey ->
                                 build.keys.stream().anyMatch(buildKey -> equatesKeys(join, probeKey, buildKey)))) {
@@ -175,7 +175,7 @@ final class ShardGroups {
                 join.type().emitsUnmatchedProbeRows() ? List.of() : build.mapKeys(column -> probeWidth + column).keys);
         BitSet shards = (BitSet) probe.shards.clone();
         shards.or(build.shards);
-        return new Locality(probe.shardCount, shards, keys).mapKeys(join.outputColumns()::indexOf);
+        return new Locality(probe.layoutId, shards, keys).mapKeys(join.outputColumns()::indexOf);
     }
 
     private static boolean equatesKeys(PlanNode.Join join, List<Integer> probeKey, List<Integer> buildKey) {

@@ -34,7 +34,7 @@ public record CopyPassPlanner(CopyPass pass) implements Function<ExecutionTarget
                 /* isCacheable= */ false,
                 pass.isDeletion() ? List.copyOf(Lists.transform(shards, pass.newWriteIdsByShard()::get)) : null,
                 /* history= */ null,
-                /* shardCount= */ 0,
+                /* layoutId= */ 0,
                 /* keyColumnIds= */ List.of());
     }
 

@@ -222,10 +222,8 @@ final class StartMessages {
                     isCacheable,
                     /* deletingWriteIds= */ null,
                     history,
-                    table.definition().getShardCount(),
-                    history == null && distribution.getHotKeys().isEmpty()
-                            ? distribution.listShardColumnIds()
-                            : List.of()));
+                    findLayoutId(distribution),
+                    history == null ? distribution.listShardColumnIds() : List.of()));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());
@@ -244,6 +242,14 @@ final class StartMessages {
                 specification.isCompaction(),
                 stage.root() instanceof PlanNode.TableWrite write
                         && isStagedForRestore(catalog.getTable(write.table().id())));
+    }
+
+    /** Returns the index of the plan's first table with the shard count and the hot keys of {@code layout}. */
+    private int findLayoutId(Distribution layout) {
+        return Iterables.indexOf(
+                plan.tables(),
+                table -> table.getShardCount() == layout.shardCount()
+                        && table.distribution().getHotKeys().equals(layout.getHotKeys()));
     }
 
     /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */

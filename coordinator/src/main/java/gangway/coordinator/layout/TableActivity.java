@@ -106,7 +106,9 @@ final class TableActivity {
         LayoutChange change = table.layoutChange();
         Object repeatedChangeId = countedState.isEmpty() ? 0L : countedState.getLast();
         // A user's change may have replaced the automatic one, or that may have failed.
-        if (change != null && (!change.request().isAutomatic() || (change.outcome() != null && change.outcome().error() != null))) {
+        if (change != null
+                && (!change.request().isAutomatic()
+                        || (change.outcome() != null && change.outcome().error() != null))) {
             repeatedChangeId = change.id();
         }
         return List.of(

@@ -53,7 +53,8 @@ public record TaskAssignment(
      * @param isCacheable whether the table is replicated or small, so that workers may cache its hash tables
      * @param deletingWriteIds if not null, the scan emits only the rows that these later writes of each shard delete
      * @param history null for a read of current rows
-     * @param keyColumnIds the columns whose hash gives a row's shard among {@code shardCount}, or none
+     * @param layoutId equal for two scans of a plan only if equal values of their {@code keyColumnIds} give equal shards
+     * @param keyColumnIds the columns that determine a row's shard, or none
      */
     public record ShardScan(
             int scanId,
@@ -62,7 +63,7 @@ public record TaskAssignment(
             boolean isCacheable,
             @Nullable List<long[]> deletingWriteIds,
             @Nullable HistoryScan history,
-            int shardCount,
+            int layoutId,
             List<Integer> keyColumnIds) {
         /** Returns the scan of those of its shards that are in {@code selectedShards}. */
         public ShardScan selectShards(BitSet selectedShards) {
@@ -80,7 +81,7 @@ public record TaskAssignment(
                                     .mapToObj(deletingWriteIds::get)
                                     .toList(),
                     history,
-                    shardCount,
+                    layoutId,
                     keyColumnIds);
         }
 

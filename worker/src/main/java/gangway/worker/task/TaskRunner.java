@@ -172,7 +172,7 @@ public final class TaskRunner implements TaskContext {
     @Override
     public ScannedShards findShards(PlanNode.TableScan scan) {
         TaskAssignment.ShardScan shards = scans.getShards(scan);
-        return new ScannedShards(shards.shards(), shards.shardCount(), shards.keyColumnIds());
+        return new ScannedShards(shards.shards(), shards.layoutId(), shards.keyColumnIds());
     }
 
     /** A group runs on one driver, so with fewer groups than threads the task would take longer. */
