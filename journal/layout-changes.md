@@ -66,8 +66,14 @@ was the default when a table joined it. Such a count stays the default up to 1.5
   version treated frozen inputs alike. A freeze can end, unlike a removal, and that empty file would then have replaced its inputs. Only the commit looks at the freeze now.
 - **A refused commit ends its writes.** A swap that one late write had overtaken would have discarded the whole copy. That one refusal leaves them open.
 
+## Faults
+
+`bin/test-faults --isolated layout --faults 100 --seed 7002 --analysts 8` found no violation, with 561 finished changes. Another 232 were refused with 53100,
+probably because the history of earlier layouts had filled the harness's 256 MB disks. 20,000 negative seeds of the simulator pass.
+
 ## Not solved
 
+- A copy stops at a disk's reserve, and history yields only there. A change can therefore fail although dropping history would have made room.
 - A transaction block that alters, truncates or drops a table, and a snapshot that writes it later, get 40001 even from an automatic swap. The managers know only
   open writes. A layout version apart from `schemaVersion` would remove the first case.
 - A worker's loss repeats the whole ticket, and the first ticket is the whole table.

@@ -103,10 +103,14 @@ public final class Planner implements AutoCloseable {
                 .scheduleClientInput(table, rowCount, ShardPruner.findShardsOfRows(table, batches));
     }
 
-    /** A client's rows do not depend on the layout, so they follow a layout change that precedes their grant. */
+    /** A client's rows do not depend on the layout, so they follow the layout changes that precede their grant. */
     private static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
         TableDefinition current = target.layout().findTable(table.id());
-        return current != null && current.equals(table.applyDistribution(current.distribution())) ? current : table;
+        TableDefinition changed = table;
+        while (current != null && changed.schemaVersion() < current.schemaVersion()) {
+            changed = changed.applyDistribution(current.distribution());
+        }
+        return changed.equals(current) ? changed : table;
     }
 
     public KeyUsage getKeyUsage() {

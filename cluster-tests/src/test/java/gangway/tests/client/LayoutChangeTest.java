@@ -175,7 +175,10 @@ class LayoutChangeTest extends ClientTestBase {
             CompletableFuture<String> update = reader.startStatement("UPDATE parcels SET amount = 5 WHERE id = 7");
             client.waitForRows("SELECT count(*) FROM gangway.tickets WHERE team = 'loaders' AND state = 'queued'", "2");
 
-            client.execute("ALTER TABLE parcels SET (shards = 3)", "ALTER TEAM loaders RESUME");
+            client.execute(
+                    "ALTER TABLE parcels SET (shards = 2)",
+                    "ALTER TABLE parcels SET (shards = 3)",
+                    "ALTER TEAM loaders RESUME");
 
             otherClient.execute("COMMIT");
             assertThat(List.of(insert.get(), update.get())).containsOnly("00000");

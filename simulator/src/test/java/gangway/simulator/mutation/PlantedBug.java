@@ -158,7 +158,10 @@ enum PlantedBug {
             case PINNED_FILES_DELETED -> createEdit("worker/FileCollector", "!isPinned", "true");
             case SWAP_IGNORES_LATER_FILES -> createEdit(LAYOUT_EDITOR, "if (hasLaterFile)", "if (false)");
             case OLD_LAYOUT_WRITTEN_AFTER_SWAP ->
-                createEdit("catalog/WriteValidator", "checkSchemaVersion(table, write.schemaVersion());", "");
+                createEdit(
+                        "catalog/WriteValidator",
+                        "checkSchemaVersion(table, write.schemaVersion());",
+                        "if (write.shards().stream().anyMatch(file -> file.shard() >= table.definition().getShardCount())) checkSchemaVersion(table, -1);");
             case SWAP_IGNORES_DURABILITY ->
                 createEdit(LAYOUT_EDITOR, "new StorageEditor(draft).acceptFiles(table, write)", "write.shards()");
             case COPY_SKIPS_DELETIONS -> createEdit("layout/TableCopy", "segment.deletedRowCount() > 0", "false");
