@@ -1,5 +1,7 @@
 package gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.control.catalog.Catalog;
@@ -32,7 +34,12 @@ public record CopyPassPlanner(CopyPass pass) implements Function<ExecutionTarget
                 scan.shards(),
                 List.copyOf(Lists.transform(shards, pass::getScannedWriteIds)),
                 /* isCacheable= */ false,
-                pass.isDeletion() ? List.copyOf(Lists.transform(shards, pass.newWriteIdsByShard()::get)) : null,
+                pass.isDeletion()
+                        ? List.copyOf(Lists.transform(
+                                shards,
+                                shard ->
+                                        requireNonNull(pass.newWriteIdsByShard().get(shard))))
+                        : null,
                 /* history= */ null,
                 /* layoutId= */ 0,
                 /* keyColumnIds= */ List.of());

@@ -144,10 +144,7 @@ public final class LayoutScheduler implements AutoCloseable {
         for (int failedRunCount = 0; !executor.isShutdown(); failedRunCount++) {
             Catalog catalog = controlPlane.getCatalog();
             List<Table> tables = tableIds.stream()
-                    .filter(tableId -> findChange(catalog, tableId) instanceof LayoutChange change
-                            && change.id() == initial.id()
-                            && (change.runNumber() == initial.runNumber()
-                                    || change.coordinator().equals(controlPlane.getCoordinatorName())))
+                    .filter(tableId -> isOwnChange(findChange(catalog, tableId), initial))
                     .map(catalog::getTable)
                     .toList();
             if (tables.isEmpty()) {
@@ -173,6 +170,13 @@ public final class LayoutScheduler implements AutoCloseable {
                 Blocking.sleep(Duration.ofMillis(RunPolicy.getBackoffMillis(failedRunCount + 1)));
             }
         }
+    }
+
+    private boolean isOwnChange(@Nullable LayoutChange change, LayoutChange initial) {
+        return change != null
+                && change.id() == initial.id()
+                && (change.runNumber() == initial.runNumber()
+                        || change.coordinator().equals(controlPlane.getCoordinatorName()));
     }
 
     private static @Nullable LayoutChange findChange(Catalog catalog, long tableId) {

@@ -1,5 +1,7 @@
 package gangway.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -131,7 +133,7 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
                     shard,
                     Longs.asList(Longs.concat(
                             pass.getScannedWriteIds(shard),
-                            pass.newWriteIdsByShard().get(shard))),
+                            requireNonNull(pass.newWriteIdsByShard().get(shard)))),
                     List.of(readable[durationMillis % readable.length]),
                     List.of()));
         }

@@ -100,7 +100,8 @@ final class RowModel {
 
     /** Checks that the table has exactly the rows that the writes {@code committedWriteIds} leave. */
     void checkRows(Table table, List<Long> committedWriteIds) {
-        List<Effect> effects = Lists.transform(committedWriteIds, effectsByWriteId::get);
+        List<Effect> effects =
+                Lists.transform(committedWriteIds, writeId -> requireNonNull(effectsByWriteId.get(writeId)));
         Set<Long> expectedValues = new TreeSet<>();
         effects.forEach(effect -> expectedValues.addAll(effect.insertedValues()));
         effects.forEach(effect -> effect.deletedValues().forEach(expectedValues::remove));
