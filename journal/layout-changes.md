@@ -56,7 +56,8 @@ gave 781 ms against 960 and 1,696 ms, which is within that machine's noise, so i
 
 No table records whether its count was typed or defaulted, and a restore types every count. A placement group instead records whether its count
 was the default when a table joined it. Such a count stays the default up to 1.5 workers for each shard, and its tables then move. Groups from
-0.5.0 and earlier count as defaults from 8 shards, the smallest default of those releases.
+0.5.0 and earlier keep their count, until a new table joins one while its count is the default. The first version took every such group with at least 8
+shards for a default. An upgrade of 400 workers would then have rewritten the tables that were given 40 shards on purpose, and made their queries ten times as wide.
 
 ## Wrong guesses
 

@@ -107,7 +107,7 @@ public sealed interface CatalogChange {
      *
      * @param workersByShard the placement of the group {@code groupId}, if it has no other table at the commit
      * @param omitsDrainedWorkers whether workers that were drained since get no replica; false only in logs up to 0.4.0
-     * @param hasCustomShardCount whether the shard count differs from the default; false in logs up to 0.5.0
+     * @param hasDefaultShardCount whether the shard count is the default; false in logs up to 0.5.0, which did not record it
      */
     record CreateTable(
             TableDefinition definition,
@@ -115,11 +115,11 @@ public sealed interface CatalogChange {
             long groupId,
             List<int[]> workersByShard,
             boolean omitsDrainedWorkers,
-            boolean hasCustomShardCount)
+            boolean hasDefaultShardCount)
             implements DefinitionChange {
         public CreateTable withPlacement(TableDefinition newDefinition, List<int[]> newWorkersByShard) {
             return new CreateTable(
-                    newDefinition, owner, groupId, newWorkersByShard, omitsDrainedWorkers, hasCustomShardCount);
+                    newDefinition, owner, groupId, newWorkersByShard, omitsDrainedWorkers, hasDefaultShardCount);
         }
     }
 

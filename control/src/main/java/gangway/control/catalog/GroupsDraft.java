@@ -59,7 +59,7 @@ final class GroupsDraft {
                 group.shards().size(),
                 table.name(),
                 table.getShardCount());
-        groups.put(group.id(), group.addTable(create.hasCustomShardCount()));
+        groups.put(group.id(), group.addTable(create.hasDefaultShardCount()));
     }
 
     /** Counts a table whose files the group already has. */

@@ -57,7 +57,7 @@ final class InitialPlacement {
                 groupId,
                 workersByShard.stream().map(Ints::toArray).toList(),
                 /* omitsDrainedWorkers= */ true,
-                table.getShardCount() != ShardCountPolicy.getDefaultShardCount(catalog));
+                table.getShardCount() == ShardCountPolicy.getDefaultShardCount(catalog));
     }
 
     /** Returns the workers of a replicated table. */

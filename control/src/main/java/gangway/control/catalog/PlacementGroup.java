@@ -10,14 +10,14 @@ import org.pcollections.PMap;
  * their replicas, and move together. A group exists while it has a table or retained files.
  *
  * @param retainedWritesByTable the removed files that are still repaired and moved, including those of dropped tables
- * @param hasCustomShardCount whether none of its tables got its shard count while that was the default
+ * @param hasDefaultShardCount whether one of its tables got its shard count while that was the default
  */
 public record PlacementGroup(
         long id,
         int tableCount,
         List<ShardPlacement> shards,
         Map<Long, List<RetainedWrite>> retainedWritesByTable,
-        boolean hasCustomShardCount) {
+        boolean hasDefaultShardCount) {
     static final long REPLICATED_GROUP_ID = 0;
 
     public PlacementGroup {
@@ -45,20 +45,20 @@ public record PlacementGroup(
     }
 
     PlacementGroup withTableCount(int count) {
-        return new PlacementGroup(id, count, shards, retainedWritesByTable, hasCustomShardCount);
+        return new PlacementGroup(id, count, shards, retainedWritesByTable, hasDefaultShardCount);
     }
 
-    PlacementGroup addTable(boolean isCustom) {
+    PlacementGroup addTable(boolean isDefault) {
         return new PlacementGroup(
                 id,
                 tableCount + 1,
                 shards,
                 retainedWritesByTable,
-                isCustom && (tableCount == 0 || hasCustomShardCount));
+                isDefault || (tableCount > 0 && hasDefaultShardCount));
     }
 
     PlacementGroup withShards(List<ShardPlacement> newShards) {
-        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable, hasCustomShardCount);
+        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable, hasDefaultShardCount);
     }
 
     List<RetainedWrite> getRetainedWrites(long tableId) {
@@ -72,6 +72,6 @@ public record PlacementGroup(
                 tableCount,
                 shards,
                 writes.isEmpty() ? retained.minus(tableId) : retained.plus(tableId, writes),
-                hasCustomShardCount);
+                hasDefaultShardCount);
     }
 }

@@ -87,9 +87,7 @@ public final class ShardCountPolicy {
     }
 
     private static boolean hadDefaultShardCount(PlacementGroup group) {
-        return group.tableCount() > 0
-                && !group.hasCustomShardCount()
-                && group.shards().size() >= MIN_DEFAULT_SHARD_COUNT;
+        return group.tableCount() > 0 && group.hasDefaultShardCount();
     }
 
     private static boolean isOutgrown(PlacementGroup group, int workerCount) {

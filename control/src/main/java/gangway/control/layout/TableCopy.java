@@ -49,7 +49,7 @@ final class TableCopy {
                         table.groupId(),
                         List.of(),
                         /* omitsDrainedWorkers= */ true,
-                        /* hasCustomShardCount= */ true);
+                        /* hasDefaultShardCount= */ false);
         if (placement.groupId() != table.groupId()) {
             LayoutRules.checkPlacement(
                     target, Lists.transform(placement.workersByShard(), Ints::asList), catalog.workers());
