@@ -68,6 +68,28 @@ final class TicketLifeCycleTest {
     }
 
     @Test
+    void improvesThePlanOfAQueuedTicketUnlessItIsTheHead() {
+        long running = first.submitRead("a", 4, 4);
+        long head = first.submitRead("a", 4, 0);
+        long follower = first.submitRead("a", 1, 0);
+        for (CoordinatorEffect.TicketAccepted accepted : first.listEffects(CoordinatorEffect.TicketAccepted.class)) {
+            first.performEffects(
+                    first.controller.improvePlan(accepted.queryId(), Demand.fromVector(ResourceVector.of(0, 1))));
+        }
+
+        first.releaseTicket(running);
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+
+        assertThat(first.listEffects(CoordinatorEffect.TicketGranted.class))
+                .map(granted ->
+                        Map.entry(granted.grant().ticketId(), granted.grant().vector()))
+                .containsExactly(
+                        Map.entry(running, ResourceVector.of(4, 4)),
+                        Map.entry(head, ResourceVector.of(4, 0)),
+                        Map.entry(follower, ResourceVector.of(0, 1)));
+    }
+
+    @Test
     void givesNewCoordinatorAWholeLease() {
         ControlFixture.Coordinator starting = cluster.startCoordinator("starting");
         starting.canSend = false;

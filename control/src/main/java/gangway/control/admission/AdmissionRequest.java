@@ -185,6 +185,11 @@ public final class AdmissionRequest {
         this.isUnattended = isUnattended;
     }
 
+    /** Returns whether the request has been a runnable head of its team since it was queued. */
+    public boolean isHead() {
+        return headSinceMillis != NOT_HEAD;
+    }
+
     public boolean isUnattended() {
         return isUnattended;
     }

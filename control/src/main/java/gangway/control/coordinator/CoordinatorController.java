@@ -126,6 +126,12 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Offers a better demand for a queued ticket. Its grant may still be for an earlier one. */
+    public List<CoordinatorEffect> improvePlan(long queryId, Demand demand) {
+        queries.improvePlan(queryId, demand);
+        return drainEffects();
+    }
+
     /**
      * Answers {@code PlanRequired} with an error. After SQLSTATE 58030, a shard without a readable replica, {@code
      * PlanRequired} repeats until the plan timeout. After any other, {@code QueryEnded} follows at once.

@@ -104,7 +104,14 @@ final class QueryTracker {
         Query query = queriesById.get(queryId);
         if (query != null && query.submission == null) {
             resetPlanTimeout(query);
-            channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand));
+            channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand, /* isOptional= */ false));
+        }
+    }
+
+    void improvePlan(long queryId, Demand demand) {
+        Query query = queriesById.get(queryId);
+        if (query != null && query.submission == null && query.grantIndex == 0) {
+            channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand, /* isOptional= */ true));
         }
     }
 

@@ -90,14 +90,28 @@ final class WorkerDelays {
 
     /** Returns whether a worker outside {@code ignoredWorkers} has a far longer delay than the median worker. */
     boolean hasOverloadedWorker(Set<Integer> ignoredWorkers, long nowMillis) {
-        double[] knownDelays = delaysByWorker.keySet().stream()
+        double[] knownDelays = listKnownDelays(ignoredWorkers, nowMillis);
+        return knownDelays.length > 0 && Doubles.max(knownDelays) > computeOverloadNanos(knownDelays);
+    }
+
+    /** Returns the delay above which a worker is overloaded. */
+    double computeOverloadNanos(long nowMillis) {
+        return computeOverloadNanos(listKnownDelays(Set.of(), nowMillis));
+    }
+
+    private static double computeOverloadNanos(double[] knownDelays) {
+        return MIN_OVERLOAD_NANOS
+                + (knownDelays.length == 0
+                        ? 0
+                        : OVERLOAD_FACTOR * Quantiles.median().computeInPlace(knownDelays));
+    }
+
+    private double[] listKnownDelays(Set<Integer> ignoredWorkers, long nowMillis) {
+        return delaysByWorker.keySet().stream()
                 .filter(workerIndex -> !ignoredWorkers.contains(workerIndex))
                 .mapToDouble(workerIndex -> getDelayNanos(workerIndex, nowMillis))
                 .filter(Double::isFinite)
                 .toArray();
-        return knownDelays.length > 0
-                && Doubles.max(knownDelays)
-                        > OVERLOAD_FACTOR * Quantiles.median().computeInPlace(knownDelays) + MIN_OVERLOAD_NANOS;
     }
 
     /** Returns NaN for a worker without a recent report. */

@@ -18,6 +18,9 @@ public final class WorkerHealth {
     /** Long enough for a probe to fail, or for a worker that has lost a file to report that to the managers. */
     private static final long SUSPICION_MILLIS = 3_000 * Timeouts.WORKER_TIMEOUT_FACTOR;
 
+    /** The excess delay of a degraded or unreachable worker. */
+    private static final double MAX_EXCESS_NANOS = 60e9;
+
     /** The time from the start of an attempt to the report of a worker that waited for no other worker's rows. */
     public record Sample(int workerIndex, long durationMillis, long processedRowCount) {}
 
@@ -28,6 +31,7 @@ public final class WorkerHealth {
     private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
     private volatile Set<Integer> brokenLinks = Set.of();
     private volatile Set<Integer> slowWorkers = Set.of();
+    private volatile double overloadNanos = Double.POSITIVE_INFINITY;
 
     public void setClusterHealth(ClusterHealth health, long nowMillis) {
         if (!clusterHealth.unreachableWorkers().containsAll(health.unreachableWorkers())
@@ -72,6 +76,7 @@ public final class WorkerHealth {
     /** Takes the results of this coordinator's probes, and returns the evidence for the managers. */
     public HealthReport updateEvidence(
             Map<Integer, String> unreachableWorkers, Set<Integer> slowLinks, int workerCount, long nowMillis) {
+        overloadNanos = delays.computeOverloadNanos(nowMillis);
         suspicionExpiriesByWorker.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
         Set<Integer> workerIndexes = Set.copyOf(Sets.union(slowLinks, stragglerDetector.findStragglers(nowMillis)));
         slowWorkers =
@@ -124,6 +129,20 @@ public final class WorkerHealth {
             workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, random, nowMillis));
         }
         return workerIndexes;
+    }
+
+    /** Returns by how much the delays of {@code workerIndexes} exceed that of an overloaded worker, in total. */
+    public double sumExcessDelayNanos(int[] workerIndexes, long nowMillis) {
+        double sumNanos = 0;
+        for (int workerIndex : workerIndexes) {
+            double excessNanos = getDelayNanos(workerIndex, nowMillis) - overloadNanos;
+            if (getDegradedWorkers().contains(workerIndex) || excessNanos > MAX_EXCESS_NANOS) {
+                sumNanos += MAX_EXCESS_NANOS;
+            } else if (excessNanos > 0) {
+                sumNanos += excessNanos;
+            }
+        }
+        return sumNanos;
     }
 
     /** See {@link WorkerDelays#getPlannedNanos}. */

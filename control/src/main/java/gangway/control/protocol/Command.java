@@ -19,8 +19,12 @@ public sealed interface Command {
      */
     record SubmitTicket(long queryId, QueryRequest request, Demand demand) implements Command {}
 
-    /** Replaces the vector of a queued ticket, which keeps its position and age. */
-    record UpdatePlan(long ticketId, Demand demand) implements Command {}
+    /**
+     * Replaces the vector of a queued ticket, which keeps its position and age.
+     *
+     * @param isOptional whether the current plan can run too. A team's head then keeps it, so that its wait stays bounded.
+     */
+    record UpdatePlan(long ticketId, Demand demand, boolean isOptional) implements Command {}
 
     /** Ends a grant, and raises the fence of each of {@code unconfirmedWorkers}. */
     record ReleaseGrant(long grantIndex, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome)

@@ -40,6 +40,13 @@ final class TicketPlans {
         coordinators.sendEvent(ticket.ownerId, new Event.PlanRequired(ticket.getTicketId()));
     }
 
+    /** Replaces a valid plan, unless the ticket already waits for the threads of that plan. */
+    void improvePlan(LiveTicket ticket, Demand demand) {
+        if (ticket.admission.getVector() != null && !ticket.admission.isHead() && isValid(ticket, demand.vector())) {
+            ticket.admission.setDemand(demand);
+        }
+    }
+
     /** Requests a new plan for each queued ticket whose vector a lost worker or a lowered limit has made invalid. */
     void revalidatePlans(List<Worker> workers, Collection<LiveTicket> tickets) {
         maxVectorThreads = Worker.getMaxVectorThreads(workers);

@@ -141,7 +141,11 @@ public final class TicketRegistry {
     void updatePlan(int coordinatorId, Command.UpdatePlan update) {
         LiveTicket ticket = ticketsById.get(update.ticketId());
         if (ticket != null && ticket.ownerId == coordinatorId && ticket.admission.isQueued()) {
-            plans.setPlan(ticket, update.demand());
+            if (update.isOptional()) {
+                plans.improvePlan(ticket, update.demand());
+            } else {
+                plans.setPlan(ticket, update.demand());
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package gangway.control.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.protocol.ClusterHealth;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,18 @@ class WorkerHealthTest {
     private static final int SLOW_WORKER = 3;
 
     private final WorkerHealth health = new WorkerHealth();
+
+    @Test
+    void sumsOnlyTheDelaysBeyondOverload() {
+        for (int worker = 0; worker < WORKER_COUNT - 1; worker++) {
+            health.recordDelay(worker, worker == SLOW_WORKER ? 4_000_000_000L : 1_000_000_000, 0);
+        }
+        health.updateEvidence(Map.of(), Set.of(), WORKER_COUNT, 0);
+
+        assertThat(health.sumExcessDelayNanos(new int[] {0, WORKER_COUNT - 1}, 0))
+                .isZero();
+        assertThat(health.sumExcessDelayNanos(new int[] {0, SLOW_WORKER}, 0)).isEqualTo(1.5e9);
+    }
 
     @Test
     void avoidsADegradedWorkerEvenIfAnotherIsOverloaded() {

@@ -18,6 +18,7 @@ import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.scheduling.PlanResizer;
 import gangway.rpc.query.QueryReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
     private static final int MAX_UNREACHABLE_REPLAN_COUNT = 4;
+    private static final int MAX_IMPROVEMENT_COUNT = 2;
     private static final long HEAP_BYTES_PER_TASK = 256;
 
     /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
@@ -49,6 +51,9 @@ final class PlanSelector {
     private double uncorrectedCpuNanos;
     private @Nullable DistributedPlan plan;
     private @Nullable QueuedPlan queuedPlan;
+
+    /** The plans that {@link #improvePlan} has replaced. The managers may grant the vector of any of them. */
+    private final List<DistributedPlan> earlierPlans = new ArrayList<>();
 
     /** The current plan uses these workers only where it has no choice. */
     private Set<Integer> knownDegradedWorkers = Set.of();
@@ -86,10 +91,42 @@ final class PlanSelector {
 
     DistributedPlan createPlan(Catalog catalog) {
         removeQueuedPlan();
-        knownDegradedWorkers = health.getDegradedWorkers();
-        plan = callPlanner(catalog);
-        queuedPlan = QueuedPlan.addTasks(health, plan.tasks(), catalog, NodeTimer.readClockMillis());
-        return plan;
+        earlierPlans.clear();
+        Set<Integer> degradedWorkers = health.getDegradedWorkers();
+        DistributedPlan created = callPlanner(catalog);
+        setQueuedPlan(created, catalog);
+        knownDegradedWorkers = degradedWorkers;
+        return created;
+    }
+
+    /** Returns whether the current plan is that of a queued read, and has a worker that is now far busier than the others. */
+    boolean usesOverloadedWorker() {
+        return queuedPlan != null
+                && earlierPlans.size() < MAX_IMPROVEMENT_COUNT
+                && requireNonNull(plan).findWrite() == null
+                && sumExcessDelayNanos(plan) > 0;
+    }
+
+    /** Replaces the plan if a new one has less than half of its excess delay, and returns whether it did. */
+    boolean improvePlan(Catalog catalog) {
+        DistributedPlan current = requireNonNull(plan);
+        DistributedPlan candidate = callPlanner(catalog);
+        if (2 * sumExcessDelayNanos(candidate) >= sumExcessDelayNanos(current)) {
+            return false;
+        }
+        removeQueuedPlan();
+        earlierPlans.add(current);
+        setQueuedPlan(candidate, catalog);
+        return true;
+    }
+
+    private double sumExcessDelayNanos(DistributedPlan candidate) {
+        return health.sumExcessDelayNanos(candidate.vector().getWorkers(), NodeTimer.readClockMillis());
+    }
+
+    private void setQueuedPlan(DistributedPlan newPlan, Catalog catalog) {
+        plan = newPlan;
+        queuedPlan = QueuedPlan.addTasks(health, newPlan.tasks(), catalog, NodeTimer.readClockMillis());
     }
 
     private void removeQueuedPlan() {
@@ -165,6 +202,12 @@ final class PlanSelector {
     /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */
     @Nullable
     DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
+        for (DistributedPlan earlier : earlierPlans) {
+            if (Arrays.equals(earlier.vector().getWorkers(), granted.getWorkers())) {
+                plan = earlier;
+            }
+        }
+        earlierPlans.clear();
         DistributedPlan preferred = selectValidPlan(catalog);
         if (granted.equals(ResourceVector.EMPTY)) {
             return null;
@@ -248,7 +291,7 @@ final class PlanSelector {
 
     /** Returns the approximate heap of the current plan's tasks, which grows with the cluster. */
     long estimateTaskBytes() {
-        return plan == null ? 0 : HEAP_BYTES_PER_TASK * plan.tasks().size();
+        return plan == null ? 0 : HEAP_BYTES_PER_TASK * plan.tasks().size() * (1 + earlierPlans.size());
     }
 
     long getWrittenTableId() {

@@ -45,6 +45,7 @@ final class QueryExecution {
     private final RetryPolicy retries;
     private final ReplanPolicy replans;
     private final AttemptRunner attempts;
+    private final QueuedPlanReview planReview;
     private final long startNanos = System.nanoTime();
 
     private @Nullable Future<?> timeout;
@@ -71,6 +72,7 @@ final class QueryExecution {
                 () -> statement.getSpecification().isInputReplayable(),
                 workerIndex -> controlPlane.getCatalog().getWorker(workerIndex));
         replans = new ReplanPolicy(request, retries, statement);
+        planReview = new QueuedPlanReview(events, ticket, statement, replans);
         attempts = new AttemptRunner(services, events, statement, retries, handle, this::onAttemptEnded);
     }
 
@@ -123,6 +125,11 @@ final class QueryExecution {
     void onAccepted(long ticketId) {
         ticket.onAccepted(ticketId);
         handle.getTicketId().complete(ticketId);
+    }
+
+    void onQueued(QueryHandle.QueueNotice notice) {
+        handle.publishNotice(notice);
+        planReview.onQueued();
     }
 
     void onPlanRequired() {

@@ -298,10 +298,7 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) ->
                 routeToQuery(queryId, query -> query.onAccepted(ticketId));
             case CoordinatorEffect.TicketQueued(long queryId, long ticketId, QueueStatus status, Forecast forecast) ->
-                routeToQuery(
-                        queryId,
-                        query -> query.getHandle()
-                                .publishNotice(new QueryHandle.QueueNotice(ticketId, status, forecast)));
+                routeToQuery(queryId, query -> query.onQueued(new QueryHandle.QueueNotice(ticketId, status, forecast)));
             case CoordinatorEffect.TicketJoined(long queryId, long ticketId) ->
                 routeToQuery(queryId, query -> query.onJoined(ticketId));
             case CoordinatorEffect.PlanRequired(long queryId) -> routeToQuery(queryId, QueryExecution::onPlanRequired);

@@ -54,6 +54,10 @@ final class QueryTicket {
         controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
     }
 
+    void improvePlan(Demand demand) {
+        controlPlane.enqueueStep(controller -> controller.improvePlan(queryId, demand));
+    }
+
     void failPlan(SqlError error) {
         controlPlane.enqueueStep(controller -> controller.failPlan(queryId, error));
     }
