@@ -103,7 +103,6 @@ public final class SendWindow {
 
     private final Environment environment;
     private final WindowSize size;
-    private final HostPacer pacer = new HostPacer();
     private final SendQueue queue = new SendQueue();
     private final Multiset<NodeAddress> overduePeers = HashMultiset.create();
 
@@ -176,9 +175,7 @@ public final class SendWindow {
 
     /** Messages to a congested host stay in flight longest, so the windows of all senders would otherwise fill with them. */
     private boolean isReady(NodeAddress peer) {
-        return !overduePeers.contains(peer)
-                && !(size.isCongested(peer.host()) && inFlightHosts.contains(peer.host()))
-                && pacer.isReady(peer.host(), environment.readClockNanos());
+        return !overduePeers.contains(peer) && !(size.isCongested(peer.host()) && inFlightHosts.contains(peer.host()));
     }
 
     private long takeSample(Message message) {
@@ -218,15 +215,6 @@ public final class SendWindow {
         }
     }
 
-    private void paceHost(NodeAddress peer, long delayNanos) {
-        boolean isLate = size.isCongested(peer.host()) && size.isFarTooLate(peer, delayNanos);
-        long waitNanos = pacer.recordAcknowledgement(peer.host(), isLate, environment.readClockNanos());
-        if (waitNanos > 0) {
-            // The timer rounds down to milliseconds.
-            var _ = environment.scheduleOnce(Duration.ofNanos(waitNanos).plusMillis(1), () -> updateAndSend(() -> {}));
-        }
-    }
-
     private void finishTransmission(Transmission transmission, long delayNanos, boolean hasArrived) {
         transmission.isAcknowledged = true;
         if (hasArrived) {
@@ -236,7 +224,6 @@ public final class SendWindow {
                     delayNanos,
                     2 * inFlightBytes >= size.getByteCount(),
                     environment.hasRecentLoss());
-            paceHost(transmission.message.peer(), delayNanos);
         }
         if (transmission.isOverdue) {
             overduePeers.remove(transmission.message.peer());

@@ -50,11 +50,6 @@ final class WindowSize {
         return congestedHosts.contains(host);
     }
 
-    /** Returns whether an acknowledgement is so late that its message has probably waited for a retransmission. */
-    boolean isFarTooLate(NodeAddress peer, long delayNanos) {
-        return delayNanos - baseDelayNanosByPeer.getOrDefault(peer, delayNanos) > 3 * TARGET_DELAY.toNanos();
-    }
-
     /** Returns the time after which unacknowledged bytes no longer count. */
     Duration getTimeout() {
         return Duration.ofNanos(
