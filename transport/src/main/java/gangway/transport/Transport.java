@@ -160,6 +160,7 @@ public final class Transport implements AutoCloseable {
                                     config.livenessTimeout().toMillis());
                 }
                 KeepAlive.DURING_HANDSHAKE.configureSocket(socket);
+                RetransmissionTimeout.limitBackoff(socket);
                 SSLContext context = config.sslContext();
                 if (context != null) {
                     connection.markTlsHandshakeStarted();
