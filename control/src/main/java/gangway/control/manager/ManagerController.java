@@ -66,6 +66,7 @@ public final class ManagerController {
     private ClusterHealth health = ClusterHealth.HEALTHY;
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
+    private boolean hasNewEvidence;
 
     /** Applies only to the absent managers from which it was derived, so it is not queued with the other proposals. */
     private LogRecord.@Nullable SetAbsentManagers absenceChange;
@@ -139,11 +140,14 @@ public final class ManagerController {
                 }
             }
             case ManagerMessage.CatalogRequest request -> catalogServer.onRequest(sender, request, timeMillis);
-            case ManagerMessage.HealthReport report ->
+            case ManagerMessage.HealthReport report -> {
                 healthAggregator.addReport(
                         sender, report, context.state.getCatalog().workers(), nowMillis);
+                hasNewEvidence = true;
+            }
             case ManagerMessage.SpeedReport report -> {
                 speedMonitor.addReport(report, nowMillis);
+                hasNewEvidence = true;
                 if (report.isTest()) {
                     updateHealth(nowMillis);
                 }
@@ -171,6 +175,8 @@ public final class ManagerController {
             catalogServer.removeIdleTransfers(timeMillis);
             updateHealth(nowMillis);
             context.forecasts.onTick(context.state, nowMillis);
+        } else if (hasNewEvidence) {
+            updateHealth(nowMillis);
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()
@@ -299,6 +305,7 @@ public final class ManagerController {
     }
 
     private void updateHealth(long nowMillis) {
+        hasNewEvidence = false;
         Catalog catalog = context.state.getCatalog();
         Set<Integer> testedWorkers = speedMonitor.updateVerdict(catalog.workers(), nowMillis);
         ClusterHealth updated =
