@@ -30,7 +30,7 @@ retries, but not the failures of 400 workers.
 
 **The target of 1.5 times is met for the time in 7 of 8 final runs (1.35 to 1.57), and for the p99 in 4 of 8 (1.21 to 1.81).**
 The command passed 4 of those 8. The busiest link is in use for 82 to 91% of a close with a fault, and the rest is mostly the 1.5 to 2.5 s of detection.
-A further gain must come from losing less than the 4 s of running shuffles, or from spreading the lost host's scans over more links.
+A further gain had to come from losing less of the running shuffles, or from spreading the lost host's scans over more links: see [machine loss](machine-loss.md).
 
 ## Options
 
@@ -62,15 +62,38 @@ Four later changes:
 | One message at a time to a congested host | In 2 of 12 faults, a neighbor of the lost host was then called unreachable, which repeated 30 more attempts | No such wave in the next 12 faults. Four faults took 20.3 to 23.1 s instead of 21.7 to 25.1, with a new scheduler in between. |
 | The oldest ticket gets 7 of a team's 8 turns instead of half | The p99 was a query in the middle of its team's queue | p99 with a fault 14.6 to 18.0 s instead of 15.5 to 20.4, which is within the noise |
 | Verdicts outlast one more broken link | A partly connected host returned to the plans, probably when a fourth worker of 24 seemed unreachable. That close took 38.4 s. | 25.1 s in the next run, with another window size |
-| Peers delay a death verdict to 10 s | The run on 400 workers | None here. Only `DeathVerdictTest` runs it; simulated workers have no links to each other. |
+| Peers delay a death verdict to 10 s | The run on 400 workers | None here. `DeathVerdictTest` and the simulator run it. |
 
 ## Decision
 
 The adaptive send window, for pages to other hosts. A cluster on one host does not use it, and no close was timed there.
 
-**It costs time where the cores are the limit.** With links of 10 Gbit/s and three workers for each core, the close took a median of
+**Its first version cost time where the cores are the limit.** With links of 10 Gbit/s and three workers for each core, the close took a median of
 4.2 s (3.0 to 6.0) with the window and 3.5 s (2.5 to 5.2) without, in 11 alternating runs each of aed86ba8. Probably the wait for a core looks like
-congestion, which shrinks the window until each message has a probe. If 400 workers confirm that, let the window shrink only while the host retransmits.
+congestion, which shrinks the window until each message has a probe.
+
+## Shrink only during loss
+
+A wait for a core delays an acknowledgement as a queue does, but the kernel retransmits only for the network. With 10 Gbit/s and three workers for each core, a host retransmitted 0.3% of its segments, in
+bursts of up to 18 a second. With 50 Mbit/s it retransmitted 10%. The window now shrinks only within 2 s of a cumulative excess of 20 segments over 1%. The first guess, 3 segments and 0.5% in 100 ms, was within those bursts.
+
+BENCH3
+
+400 real workers retransmitted 0.8 to 2% with the earlier window, so there it will shrink for much of the time. Without any window, one of their closes collapsed at 4.8%.
+
+## One overloaded receiver
+
+Twice, a close lost 6 s or more to a single pair of workers, once with no fault at all. `--faults SLOW_LINK`, where one host has 10 Mbit/s, reproduces that. `ss` showed connections
+to that host with 3 to 6 consecutive timeouts, and the next retransmission up to 21 s away. Probes do not notice, if the pair has two connections and the other one works. One run each, seed 8417:
+
+| Variant | Time (s) | p99 (s) | Retries | Workers called unreachable |
+| --- | --- | --- | --- | --- |
+| The window alone | 58.9 | 29.7 | 120 | 10 |
+| Each sender leaves a growing gap between its messages to that host (PACER, removed by UNPACER) | 50.2 | 45.8 | 56 | 3 |
+| **TCP retransmits at least once a second** (set for the whole namespace) | 35.0 | 26.4 | 0 | 0 |
+ROWK
+
+The limit is the socket option `TCP_RTO_MAX_MS`, which older kernels than 6.15 refuse. It ends the retries, but that link is [still the bottleneck](slow-machines.md#open).
 
 Open: 400 senders can still overload one receiver with a message each. Results and segment copies bypass the window. After a partition heals, connections that were
 in backoff close one by one, which repeated up to 27 attempts in the next close.

@@ -25,7 +25,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [BL2: a restore omitted the settings of the restoring user](BL2-restoring-user-loses-settings.md)
 - [BL3: an exact repeat gets 23505 if its original has changed the type of a parameter's column (open)](BL3-repeat-after-type-change.md)
 - [BM1: a large commit deposed one leader after another](BM1-large-commit-causes-elections.md)
-- [BN1: a large COPY waits for a writer whose disk hangs (partly open)](BN1-copy-waits-for-hung-writer.md)
+- [BN1: a large COPY waits for a writer whose disk hangs](BN1-copy-waits-for-hung-writer.md)
 - [BP1: A join key with a scalar subquery needed a nested loop](BP1-scalar-subquery-in-a-join-key.md)
 - [BP2: An inferred date condition failed for a row that a grouped view hides](BP2-inferred-condition-below-a-view.md)
 - [BQ1: under CASE, a key with a constant subquery was not matched](BQ1-constant-subquery-in-a-key.md)

@@ -1,0 +1,57 @@
+# Lose less time to a lost host
+
+## Problem and evidence
+
+With the [send window](send-window.md), `bin/test-faults --isolated congestion` still exceeded its limit of 1.5 times for 4 of 8 faults. The p99 was the
+harder half. It belongs to the largest team, whose queries wait for each other, and it spans the fault.
+
+Unless a section says otherwise, figures are single runs with seed 7103, on 8 cores that other work shared. The links are the limit, so that matters less than usual.
+
+### Where the time went
+
+A power loss at 2843fa60 raised the p99 from 10.0 to 17.6 s, and the bytes from 585 to 675 MB. The links together carry about 40 MB/s.
+
+| Part | Measured (s) | Least possible (s) | How it was counted |
+| --- | --- | --- | --- |
+| Detection | 0.9 to 1.9 | 0.6 | From the fault to the verdict. A probe follows 0.4 s of silence, and needs one tick. |
+| Waiting for the verdict, and the requeue | 0.1 to 0.25 | 0 | From the leader's log line to the coordinators' lines |
+| Repeated work, apart from what is sent during detection | 0.5 to 1.9 | 0.8 | The added bytes. At best each of 12 teams loses half a query. |
+| Lost capacity | 0.9 | 0.9 | Seven hosts each send 1.12 times as much, for the remaining 7.5 s. |
+| Uneven load on those hosts | 1.5 to 2.5 | 0 | The neighbors of the lost host sent 100 MB, and the third host after it 56. |
+
+The least p99 is thus 2.3 s above that without the fault: 1.23 times for 10 s, and 1.28 times for 8.3 s. The parts overlap and explain only about 6 of the 7.6 s.
+
+## Options
+
+Each row includes those above it. Cells list one run for each fault.
+
+| Change | p99 without a fault (s) | p99 with one (s) | Time with one (s) | First failed attempt (s) |
+| --- | --- | --- | --- | --- |
+| Before | 10.0, 12.5, 10.4 | 17.6, 17.6, 17.4 | 21.7, 20.5, 21.1 | 1.9, not recorded, 0.9 |
+| A silent host needs no long timeout, and the send backlog counts as delay | 9.1, 8.8, 8.4, 8.3 | 13.2, 15.0, 14.4, 16.4 | 18.1, 19.2, 19.7, 19.7 | 0.8 to 0.9 |
+| Multiply each delay by the 8th power of the worker's recent work (removed) | 9.5 | 14.5 | 18.1 | 1.0 |
+| Instead, `WorkLeveler` moves shards | 9.9, 8.3, 10.6, 10.2 | 14.1, 13.2, 13.5, 13.8 | 18.4, 18.6, 20.6, 18.9 | 0.7 to 1.0 |
+| Lost bytes are refunded, and one verdict covers a silent host (seed 8211) | 10.3, 11.1, 10.1, 9.6 | 14.8, 12.8, 14.4, 13.6 | 18.7, 20.8, 19.0, 18.3 | 0.8 to 0.9 |
+
+- **The backlog** made the close without a fault faster, which raised the ratios: three of those four runs failed.
+- **Leveling** brought the busiest remaining host from 1.2 to about 1.06 times their mean. A model of the replica choice gave 1.35 to 2.1 without it, at least 1.16 with
+  any prices, and 1.06 with moves, for 11 tasks instead of 9. With the fewest tasks, the gaps in the ring allow no even cover.
+- **The refund** should help the largest team, which spreads its share over most queries. Its gain is within the noise of these runs.
+- **Writes with client input** were never repeated early, although their input was kept. One attempt in most runs therefore waited 4.4 s for the death verdict.
+  The last attempt now fails after about 1.1 s.
+
+BENCH1
+
+## Decision
+
+All but the multiplied delays stay; those were never committed. Leveling lasts only 10 s after a verdict, because it ignores the speeds of machines. The short timeout of a host rises after a stall, because hypervisors stop
+whole hosts. It has not run on a real network, where the first such stall will repeat attempts.
+
+What remains is the repeated work. Each worker serves the oldest query that it takes part in, so a team has about three under way on each host. Only an order
+that the workers of a host share would reduce that.
+
+## Wrong guesses
+
+- **Detection is the largest part.** One run of the old detection took 0.9 s and still had a ratio of 1.67.
+- **Delays would spread the repeated attempts.** They are all planned within 50 ms, from reports on the attempts that have just failed. Those ranged from 9 ms to 5.7 s,
+  so nearly every plan chose the same seven workers. A verdict now replaces the reports by their median.

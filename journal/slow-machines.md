@@ -1,0 +1,45 @@
+# Find a slow machine by a test, not by its queries
+
+## Problem and evidence
+
+A wide query waits for its slowest worker. The straggler detector needs two successful queries that do not overlap, on two coordinators, and it takes the replicas of
+a [hot shard](scheduling-by-work.md) for slow workers. It also ends its verdict by trying the worker again, and each trial delays every wide query of that moment. On
+[400 workers](where-the-time-goes.md), wide queries waited for the few hosts that were half as fast, with plans from before the first report.
+
+`bin/test-faults --isolated congestion` now has such faults. A shell stops a host's processes for 80 ms of every 100. The kernel had no `netem`, so a classic BPF program on
+the receiving end of each direction drops 5% of the packets. That needs only `tc`.
+
+## Options
+
+| Evidence | Result |
+| --- | --- |
+| Durations of tasks | They grow with the queue and the shard, and an avoided worker has none. Kept only as the older verdict *slow*. |
+| Elapsed over CPU time of slices | It does not grow with the queue. But a compiler on the same core raises it tenfold, and a stop between two slices does not show. |
+| Lateness of a timer | It shows quotas and stops. The existing 100 ms timer would lock onto the period of a quota, so it has 10 ms. |
+| Either, as a verdict | Not built. On cores that other work shared, healthy workers reported 4.6 to 13.9. |
+| **Either as a suspicion, then a test beside reference workers** | Chosen. The test also ends the verdict, so no query is a trial. |
+| Retransmissions of three times the references' | About 40 false verdicts in 4 minutes of congestion without a fault, because an avoided host stops losing packets and the next one starts. |
+| **The same, unless a second host has had loss within 10 s** | None in the later runs of congestion. With fast links, it found the lossy host, and only that one, in each of the first two runs. |
+
+One failed test gave one false verdict on the shared cores, and references above 2.5 ended a true one. A verdict now needs two tests and healthy references, so **on a machine
+that is itself overloaded there is none**, or it takes seconds.
+
+### Running attempts
+
+Repeating all of them costs as much as the [loss of the host](machine-loss.md), about 1.4 times the p99. Where the links are the limit, a slow CPU costs less than that without any
+reaction: 1.24 in the first run. So only the worker knows whether it is the bottleneck. It asks for another attempt once a query has needed a core for as long as its repetition would take. A second copy of a task was not
+an option, because a grant cannot grow.
+
+### Queued tickets
+
+Planning again at the grant comes too late for a worker that is only overloaded, since the ticket has then waited for that worker's threads. `QueuedPlanReview` replaces the vector in the queue instead. The
+managers ignore that for a team's head, whose earmark would otherwise start again.
+
+BENCH2
+
+## Open
+
+- **A link with a fifth of the rate** (`--faults SLOW_LINK`) gets no verdict, and its p99 was 1.6 to 4.0 times that without the fault. The senders' backlogs all grow alike, so no delay names the host.
+  A test would have to saturate the link. Even an immediate verdict would cost about 1.4 times.
+- **A lower clock rate** does not show in CPU time, and neither does a slow disk.
+- **With fewer than about six hosts,** the others lose so many packets to the lossy one that it counts as congestion.
