@@ -40,7 +40,20 @@ Each row includes those above it. Cells list one run for each fault.
 - **Writes with client input** were never repeated early, although their input was kept. One attempt in most runs therefore waited 4.4 s for the death verdict.
   The last attempt now fails after about 1.1 s.
 
-BENCH1
+### On a quiet machine, with compressed pages
+
+Since 5b991694, pages of text are compressed, which halves the scenario's bytes and its time. Detection takes as long as before, so the least ratio rose to about 1.35. These are six runs on 8 quiet
+cores, two for each of the seeds 9141 to 9143. Without a fault, the close took 7.2 to 9.5 s, with a p99 of 3.5 to 5.3 s.
+
+| Fault | Ratio of the time | Ratios of the p99 | Passed |
+| --- | --- | --- | --- |
+| Power loss | 1.27 to 1.31 | 1.21, 1.28, 1.37, 1.37, 1.52, 1.75 | 4 of 6 |
+| Pause | 1.07 to 1.27 | 1.24, 1.31, 1.31, 1.44, 1.59, 1.60 | 4 of 6 |
+| Cut off | 1.12 to 1.36 | 1.35, 1.57, 1.60, 1.60, 1.60, 1.61 | 1 of 6 |
+| Partly connected | 1.21 to 1.38 | 1.37, 1.53, 1.68, 1.73, 1.81, 1.91 | 1 of 6 |
+
+**The time is within its limit in all 24 runs, but the p99 in only 10.** The first attempt failed after 0.5 to 1.0 s, and a fault added 1.0 to 3.2 s to the p99. No query failed, no answer was wrong,
+and no healthy worker was marked dead.
 
 ## Decision
 

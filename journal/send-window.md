@@ -77,7 +77,8 @@ congestion, which shrinks the window until each message has a probe.
 A wait for a core delays an acknowledgement as a queue does, but the kernel retransmits only for the network. With 10 Gbit/s and three workers for each core, a host retransmitted 0.3% of its segments, in
 bursts of up to 18 a second. With 50 Mbit/s it retransmitted 10%. The window now shrinks only within 2 s of a cumulative excess of 20 segments over 1%. The first guess, 3 segments and 0.5% in 100 ms, was within those bursts.
 
-BENCH3
+On a quiet machine, 24 workers shared 6 cores and had links of 10 Gbit/s. Four closes without a fault took 22.6, 22.9 and 20.6 s in all when every late acknowledgement shrank the window, and 23.0, 20.2
+and 18.3 s with the new rule (alternating, seeds 9141 to 9143). **That is 7% less, which is within the noise.** No run without any window was made beside them.
 
 400 real workers retransmitted 0.8 to 2% with the earlier window, so there it will shrink for much of the time. Without any window, one of their closes collapsed at 4.8%.
 
@@ -91,7 +92,6 @@ to that host with 3 to 6 consecutive timeouts, and the next retransmission up to
 | The window alone | 58.9 | 29.7 | 120 | 10 |
 | Each sender leaves a growing gap between its messages to that host (PACER, removed by UNPACER) | 50.2 | 45.8 | 56 | 3 |
 | **TCP retransmits at least once a second** (set for the whole namespace) | 35.0 | 26.4 | 0 | 0 |
-ROWK
 
 The limit is the socket option `TCP_RTO_MAX_MS`, which older kernels than 6.15 refuse. It ends the retries, but that link is [still the bottleneck](slow-machines.md#open).
 

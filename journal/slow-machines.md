@@ -35,7 +35,25 @@ an option, because a grant cannot grow.
 Planning again at the grant comes too late for a worker that is only overloaded, since the ticket has then waited for that worker's threads. `QueuedPlanReview` replaces the vector in the queue instead. The
 managers ignore that for a team's head, whose earmark would otherwise start again.
 
-BENCH2
+In a full close on 8 workers, one of which ran for a tenth of the time, that worker was found degraded, 185 plans were replaced, and all 2,000 answers were right. **The gain is not measured.**
+
+## Results
+
+Six runs on a quiet machine, two for each of the seeds 9141 to 9143. The target is a p99 of 1.3 times that without the fault.
+
+| Cluster | Fault | Ratios of the p99 | Within the target | Closes with a verdict |
+| --- | --- | --- | --- | --- |
+| 24 workers on 8 cores, 50 Mbit/s | A host loses packets | 0.73 to 1.15 | 6 of 6 | None, because all hosts lose packets |
+| 24 workers on 6 cores, 10 Gbit/s | The same | 0.72 to 1.11, and once 1.61 | 23 of 24 | 22 of 24 |
+| 8 workers on 10 cores, 10 Gbit/s | The same | 0.80 to 1.03 | 6 of 6 | 3 of 6 |
+| 24 workers on 8 cores, 50 Mbit/s | A host runs for a fifth of the time | 0.94, 1.31, 1.43, 1.55, 1.64, 1.92 | **1 of 6** | 6 of 6 |
+| 8 workers on 10 cores, 10 Gbit/s | The same | 1.18, and 1.39 to 2.77 | **1 of 12** | **2 of 12** |
+
+No baseline close had a verdict or a retry. **A slow CPU misses the target**, for two different reasons:
+
+- On saturated cores the verdict mostly did not come. The two runs that had it have the best ratios, 1.18 and 1.39. The reports were not kept. Probably the healthy workers observe about 2,
+  so that the slow one's 4 is below 2.5 times the median. A suspicion costs only a test, so a lower ratio is the first thing to try.
+- On slow links the verdict came, but at most one attempt was repeated. The running queries probably wait there for messages, not for a core, so `DelayTracker` lets them continue.
 
 ## Open
 
