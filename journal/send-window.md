@@ -90,7 +90,7 @@ to that host with 3 to 6 consecutive timeouts, and the next retransmission up to
 | Variant | Time (s) | p99 (s) | Retries | Workers called unreachable |
 | --- | --- | --- | --- | --- |
 | The window alone | 58.9 | 29.7 | 120 | 10 |
-| Each sender leaves a growing gap between its messages to that host (PACER, removed by UNPACER) | 50.2 | 45.8 | 56 | 3 |
+| Each sender leaves a growing gap between its messages to that host (684221a6, removed by 106f86c8) | 50.2 | 45.8 | 56 | 3 |
 | **TCP retransmits at least once a second** (set for the whole namespace) | 35.0 | 26.4 | 0 | 0 |
 
 The limit is the socket option `TCP_RTO_MAX_MS`, which older kernels than 6.15 refuse. It ends the retries, but that link is [still the bottleneck](slow-machines.md#open).
