@@ -25,6 +25,26 @@ Only the chosen options were built. The figures of the others are calculations.
 
 ## Measurements
 
+### The close
+
+The full close at scale 0.25 (seed 90211, 1,000 clients, 4 workers) ran on 8 cores that other jobs shared, after four warm-up closes. Then a snapshot was
+taken, and 20 rounds of updates rewrote a tenth of the rows of the six fact tables with their own values. The feed schedules 50 inserts of 1,000 rows and 10 corrections a
+second. Clusters without history (`history_retention = '0'`) and with it alternated three times. Every answer was right.
+
+| Close | Workers' CPU time for its queries, s | Time to finish, s |
+|---|---|---|
+| With history: quiet, before the updates | 14.8, 15.2, 16.6 | 4.3, 7.1, 11.3 |
+| On the snapshot | 14.8, 16.5, 14.1 | 4.1, 7.5, 6.5 |
+| On the snapshot, beside the feed | 11.3, 12.7, 14.7 | 4.0, 4.7, 10.5 |
+| Current rows | 17.4, 17.0, 16.6 | 4.7, 5.6, 9.6 |
+| Current rows, beside the feed | 12.1, 18.4, 17.6 | 4.0, 6.3, 13.1 |
+| Without history: quiet, before the updates | 13.5, 13.6, 14.8 | 5.4, 4.7, 5.5 |
+| Current rows | 13.2, 17.5, 16.9 | 3.8, 7.1, 5.8 |
+| Current rows, beside the feed | 13.8, 19.4, 18.6 | 6.2, 11.2, 10.7 |
+
+The snapshot cost 0.8 to 1.1 times the quiet close's CPU time, and the current close has the same median with and without history. The machine's other load
+moves the times to finish by more than a factor of two, so they establish neither the target of 1.2 nor its miss. That needs a quiet machine and the full scale.
+
 ### Disk
 
 400,000 rows in 4 shards got 150 updates of 2% each, so history has three times the live rows. The reference is one
