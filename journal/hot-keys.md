@@ -88,7 +88,20 @@ The full close at scale 1 on 24 pinned workers, in seconds. Every answer was che
 | 0.02 | Fifth | | 12.2 / 20.3 / 10.1 |
 | 0.12 | Sixth | | 12.7 / 13.2 / 9.7 |
 
-The slow runs of the first policy had layout changes during the closes; see below.
+Each cluster held all four data sets, which made the first policy change layouts during the closes; see below. So these runs do not show whether a hot key costs less
+than a factor of 1.2, and the corrected policy has not been timed on a quiet machine. A load of 11.9 to 13.9 s was spread 2.7 to 5.7 s after its end.
+
+The corrected policy was compared with `spread_by = 'none'` in two schemas of one cluster, alternately: 8 workers, 16 shards, scale 0.25, half of the rows in one key. The machine
+was loaded, so the table has the drivers' CPU seconds in the last three of four closes.
+
+| | Unspread | Spread |
+|---|---|---|
+| All workers | 22.7 / 22.3 / 19.2 | 24.7 / 26.0 / 20.7 |
+| The busiest worker | 3.84 / 3.86 / 3.29 | 3.37 / 3.49 / 2.81 |
+| The busiest over the mean | 1.35 / 1.38 / 1.37 | 1.09 / 1.07 / 1.09 |
+
+**Spreading costs about a tenth more CPU time there.** Queries with a filter on time scan more rows, such as 854,000 instead of 679,000 in `incident_search`. The likely cause is that a block of a
+small shard covers a longer period than a block of the one large shard did. A cluster whose replicas already even out the load therefore gains only in the latency of single queries.
 
 ## Wrong guesses
 
