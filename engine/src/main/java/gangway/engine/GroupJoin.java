@@ -82,7 +82,8 @@ final class GroupJoin {
                                     .filter(value -> Expressions.containsNode(value, column::equals))
                                     .count()
                             > 1
-                    || aggregate.calls().stream().anyMatch(call -> readsColumn(call, groupColumn))) {
+                    || (!aggregate.step().readsStates()
+                            && aggregate.calls().stream().anyMatch(call -> readsColumn(call, groupColumn)))) {
                 return null;
             }
             outputIndexes[index] = column.index();

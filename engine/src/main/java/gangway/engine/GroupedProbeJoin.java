@@ -74,6 +74,7 @@ final class GroupedProbeJoin {
         if (!(input instanceof PlanNode.Aggregate aggregate)
                 || (node.type() != JoinType.INNER && node.type() != JoinType.RIGHT)
                 || node.residual() != null
+                || aggregate.step().readsStates()
                 || !PositionGroups.isSupported(aggregate)) {
             return null;
         }

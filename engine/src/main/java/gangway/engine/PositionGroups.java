@@ -1,6 +1,7 @@
 package gangway.engine;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
@@ -8,12 +9,14 @@ import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.ArgumentBinding;
+import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.context.BatchReader;
 import gangway.engine.join.HashJoin;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.vector.Columns;
 import gangway.expression.AggregateFunction;
+import gangway.plan.node.PartialLayout;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** The groups of an aggregation, indexed by the position of a join's build row, so that no row is hashed again. Thread-safe. */
 final class PositionGroups {
@@ -51,9 +55,9 @@ final class PositionGroups {
         memory = resources.createReservation();
     }
 
-    /** Returns whether {@code aggregate} computes results from rows, with states of a fixed size. */
+    /** Returns whether {@code aggregate} computes results from rows or states, with states of a fixed size. */
     static boolean isSupported(PlanNode.Aggregate aggregate) {
-        return aggregate.step() == PlanNode.Aggregate.Step.SINGLE
+        return (aggregate.step() == PlanNode.Aggregate.Step.SINGLE || aggregate.step() == PlanNode.Aggregate.Step.FINAL)
                 && Iterables.all(
                         aggregate.calls(),
                         call -> call.isDecomposable()
@@ -77,20 +81,36 @@ final class PositionGroups {
 
     /** Returns a consumer of input batches, each with the position of every row. It is confined to one driver. */
     BiConsumer<Batch, int[]> createCollector() {
-        List<DataType> inputTypes = aggregate.input().getOutputTypes();
-        List<ArgumentBinding> bindings = aggregate.calls().stream()
-                .map(call -> new ArgumentBinding(call, inputTypes))
+        List<CallInput> inputs = IntStream.range(0, aggregate.calls().size())
+                .mapToObj(this::createCallInput)
                 .toList();
         return (batch, positions) -> {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 isMatched[positions[rowIndex]] = true;
             }
-            for (int index = 0; index < bindings.size(); index++) {
+            for (int index = 0; index < inputs.size(); index++) {
                 synchronized (accumulators.get(index)) {
-                    bindings.get(index).addRows(accumulators.get(index), positions, batch);
+                    inputs.get(index).addRows(accumulators.get(index), positions, batch);
                 }
             }
         };
+    }
+
+    private interface CallInput {
+        void addRows(Accumulator accumulator, int[] positions, Batch batch);
+    }
+
+    private CallInput createCallInput(int callIndex) {
+        List<DataType> inputTypes = aggregate.input().getOutputTypes();
+        if (!aggregate.step().readsStates()) {
+            return new ArgumentBinding(aggregate.calls().get(callIndex), inputTypes)::addRows;
+        }
+        int[] stateColumns = Ints.toArray(
+                PartialLayout.of(inputTypes.subList(0, aggregate.groupColumns().size()), aggregate.calls())
+                        .stateColumns()
+                        .get(callIndex));
+        return (accumulator, positions, batch) -> ((MergeableAccumulator) accumulator)
+                .addStates(positions, Columns.selectColumns(batch, stateColumns), batch.rowCount());
     }
 
     /**

@@ -217,6 +217,28 @@ class JoinTest {
     }
 
     @ParameterizedTest
+    @EnumSource
+    void mergesTheStatesOfLinesByTheColumnsOfTheirOrder(TestHost.Mode mode) {
+        int orderCount = 30_000;
+        for (int copyCount = 1; copyCount <= 2; copyCount++) {
+            TestHost host = new TestHost(mode);
+            PlanNode states = host.addTable(
+                    PAIR_TYPES, TestRows.createRows(2 * orderCount + 50, index -> List.of(index / 2, index)));
+            PlanNode orders = host.addTable(
+                    List.of(DataType.BIGINT, DataType.TEXT),
+                    TestRows.createRows(
+                            copyCount * orderCount, index -> List.of(index % orderCount, "customer" + index % 1000)));
+            PlanNode join = new PlanNode.Join(JoinType.INNER, states, orders, FIRST_COLUMNS, null, List.of(3, 0, 1));
+            long factor = copyCount;
+            TestRows.assertSameRowsInAnyOrder(
+                    host.runPlan(new PlanNode.Aggregate(
+                            join, PlanNode.Aggregate.Step.FINAL, List.of(0, 1), List.of(AggregationTest.COUNT_ROWS))),
+                    TestRows.createRows(
+                            orderCount, index -> List.of("customer" + index % 1000, index, factor * (4 * index + 1))));
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void findsProbeKeysThatComeInRuns(boolean isText) {
         LongFunction<Object> keys = number -> isText ? "account" + number : (Object) KeyHash.hashLong(number);

@@ -13,7 +13,7 @@ public sealed interface Partitioning {
         return switch (this) {
             case Hash hash -> new Hash(hash.keyColumns(), workerMap, hash.hotKeys());
             case Spread spread -> new Spread(spread.keyColumns(), spread.spreadColumn(), spread.hotKeys(), workerMap);
-            case ByShard byShard -> new ByShard(byShard.shardColumn(), workerMap);
+            case ByShard byShard -> new ByShard(byShard.shardColumn(), workerMap, byShard.allowsPrunedShards());
             case Result _, Broadcast _ -> this;
         };
     }
@@ -65,8 +65,13 @@ public sealed interface Partitioning {
     }
 
     /**
-     * To {@code workerByShard[shard]}, where {@code shard} is the bigint in {@code shardColumn}. No row has a shard with
-     * {@link #NO_WORKER}.
+     * To {@code workerByShard[shard]}, where {@code shard} is the bigint in {@code shardColumn}.
+     *
+     * @param allowsPrunedShards whether a row whose shard has {@link #NO_WORKER} is discarded. Otherwise it fails the task.
      */
-    record ByShard(int shardColumn, int[] workerByShard) implements Partitioning {}
+    record ByShard(int shardColumn, int[] workerByShard, boolean allowsPrunedShards) implements Partitioning {
+        public ByShard(int shardColumn, int[] workerByShard) {
+            this(shardColumn, workerByShard, false);
+        }
+    }
 }

@@ -114,6 +114,7 @@ class DistributedAnswerTest {
             throws SQLException {
         List<Distribution> layouts = layoutFactory.apply(shardCount);
         FakeCatalog catalog = new FakeCatalog(workerCount);
+        catalog.setHostCount(workerCount % 2 == 0 ? workerCount : 1);
         InMemoryCluster cluster = new InMemoryCluster();
         try (Planner planner = new Planner();
                 Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -154,7 +155,7 @@ class DistributedAnswerTest {
     }
 
     /** Most tables share a key, so that joins meet equal maps, different maps, other spread columns and no map. */
-    private static List<Distribution> listSpreadLayouts(int shardCount, RandomGenerator random) {
+    static List<Distribution> listSpreadLayouts(int shardCount, RandomGenerator random) {
         HotKeyMap sharedMap = drawHotKeys(1, shardCount, random);
         HotKeyMap compositeMap = drawHotKeys(2, shardCount, random);
         return List.of(

@@ -41,6 +41,7 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     private final int coreCount;
     private final Map<QualifiedName, Relation> relations = new HashMap<>();
     private final List<StoredTable> tables = new ArrayList<>();
+    private int hostCount = 1;
 
     /** A column with the values from 0 to {@code distinctCount - 1}. If it is skewed, half of the rows have 1. */
     record Column(String name, DataType type, int distinctCount, double topValueFraction) {
@@ -120,6 +121,10 @@ final class FakeCatalog implements RelationResolver, DataLayout {
         return table;
     }
 
+    void setHostCount(int newHostCount) {
+        hostCount = newHostCount;
+    }
+
     void addRelation(Relation relation) {
         relations.put(relation.name(), relation);
     }
@@ -185,6 +190,11 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     @Override
     public String getWorkerName(int worker) {
         return "worker-" + worker;
+    }
+
+    @Override
+    public String getWorkerHost(int worker) {
+        return "host-" + worker % hostCount;
     }
 
     @Override

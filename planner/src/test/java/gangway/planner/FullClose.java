@@ -36,6 +36,7 @@ final class FullClose {
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final int FREQUENT_VALUE_COUNT = 8;
     private static final int COUNTED_KEY_COUNT = 1000;
+    private static final int WORKERS_PER_HOST = 8;
 
     /** The columns on which tables with the same key are also joined. */
     private static final Set<String> JOINED_COLUMNS = Set.of("consignment_id", "invoice_id");
@@ -57,6 +58,7 @@ final class FullClose {
     /** Returns one-core workers, whose shards have the rows that the keys' hashes would give them. */
     static FakeCatalog createCatalog(int workerCount, double scale, boolean spreadsHotKeys) throws IOException {
         FakeCatalog catalog = new FakeCatalog(workerCount, /* coreCount= */ 1);
+        catalog.setHostCount(Math.ceilDiv(workerCount, WORKERS_PER_HOST));
         ListMultimap<String, KeyCounts> countsByKeyName = ArrayListMultimap.create();
         for (List<String> lines : readParagraphs("full_close_tables.txt")) {
             List<List<String>> words = Lists.transform(lines, WORD_SPLITTER::splitToList);

@@ -22,6 +22,7 @@ import gangway.plan.Partitioning;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
@@ -114,7 +115,13 @@ final class InMemoryCluster {
                             .allMatch(domain -> containsValue(
                                     domain.domain(), row.get(domain.column().id())))) {
                         rows.add(Lists.<ScanColumn, @Nullable Object>transform(
-                                scan.columns(), column -> row.get(column.id())));
+                                scan.columns(),
+                                column -> column.id()
+                                                == ColumnDefinition.ROW_ID
+                                                        .getFirst()
+                                                        .id()
+                                        ? Long.valueOf(shard)
+                                        : row.get(column.id())));
                     }
                 }
             }

@@ -322,6 +322,11 @@ public record Catalog(
     }
 
     @Override
+    public String getWorkerHost(int worker) {
+        return getWorker(worker).identity().host();
+    }
+
+    @Override
     public int getCoreCount(int worker) {
         return getWorker(worker).identity().coreCount();
     }

@@ -160,7 +160,10 @@ public final class OutputOperator implements Operator {
         channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             channelIndexes[rowIndex] = channelByPartition[(int) shards[rowIndex]];
-            checkState(channelIndexes[rowIndex] != 0, "shard %s has rows but no worker", shards[rowIndex]);
+            checkState(
+                    channelIndexes[rowIndex] != 0 || byShard.allowsPrunedShards(),
+                    "shard %s has rows but no worker",
+                    shards[rowIndex]);
         }
         appendToChannels(batch);
     }

@@ -15,6 +15,9 @@ public interface DataLayout {
 
     String getWorkerName(int worker);
 
+    /** Returns the name of the machine on which {@code worker} runs. */
+    String getWorkerHost(int worker);
+
     /** Returns the number of drivers that {@code worker} runs at once. */
     int getCoreCount(int worker);
 

@@ -27,7 +27,7 @@ public final class Costs {
     private static final double NETWORK_BYTE_WORK = 5;
 
     /** The most shuffled bytes that a task should receive for each core. More would occupy its link for long, and may spill. */
-    private static final double MAX_RECEIVED_BYTES_PER_CORE = 64 << 20;
+    private static final double MAX_RECEIVED_BYTES_PER_CORE = 80 << 20;
 
     /** The work of a task without rows or streams. See journal/task-cost.md. */
     private static final double EMPTY_TASK_WORK = 700_000;
@@ -133,6 +133,11 @@ public final class Costs {
     /** Returns the work that one more task adds to a stage whose tasks have {@code taskWork} and {@code streamCount} streams. */
     public static double estimateTaskOverhead(double taskWork, int streamCount) {
         return EMPTY_TASK_WORK + STREAM_WORK * streamCount + REPEATED_WORK_FRACTION * taskWork;
+    }
+
+    /** Returns the work of {@code stageCount} more stages with {@code taskCount} tasks in all, and one stream for each. */
+    public static double estimateExtraStages(int stageCount, int taskCount) {
+        return STAGE_WORK * stageCount + estimateTaskOverhead(0, 1) * taskCount;
     }
 
     /**

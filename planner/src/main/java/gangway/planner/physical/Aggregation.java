@@ -123,8 +123,8 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
             return Costs.weighWork(estimateWork(rowCount, groupCount / taskCount), 1.0 / taskCount);
         }
         double stateCount = locality.estimatePartialGroups(keys, groupCount, rowCount);
-        double transferWork =
-                Costs.estimateTransfer(stateCount, context.estimateRowBytes(keys) + Long.BYTES * measures.size());
+        double transferWork = context.estimateRemoteTransfer(
+                stateCount, context.estimateRowBytes(keys) + Long.BYTES * measures.size());
         return Costs.weighWork(
                 estimateWork(rowCount + stateCount, stateCount / taskCount) + 2 * transferWork, 1.0 / taskCount);
     }

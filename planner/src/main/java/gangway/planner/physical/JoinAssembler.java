@@ -75,6 +75,10 @@ final class JoinAssembler {
             case JoinTree.BinaryJoin join ->
                 assembleJoin(join, concatenate(consumers, join.filters()), tree.rowCount())
                         .addFilter(join.filters());
+            case JoinTree.KeyScan scan -> scan.shuffle().planKeyScan();
+            case JoinTree.KeyLookup(KeyShuffle shuffle, JoinTree keyJoin, List<Expression> filters) ->
+                shuffle.selectRows(assembleTree(keyJoin, shuffle.listSentColumns()))
+                        .addFilter(filters);
             case JoinTree.PartialAggregation partial -> {
                 padsStates = partial.isPadded();
                 Aggregation aggregation = new Aggregation(
@@ -247,7 +251,7 @@ final class JoinAssembler {
             return input;
         }
         double laterWork = Costs.estimateHashJoin(0, input.rowCount(), input.getRowBytes())
-                + (isMoved ? 2 * Costs.estimateTransfer(input.rowCount(), input.getRowBytes()) : 0);
+                + (isMoved ? 2 * input.context().estimateRemoteTransfer(input.rowCount(), input.getRowBytes()) : 0);
         Subplan restricted = input;
         for (KeyPair key : condition.getPartitionKeys()) {
             if (!key.nullsEqual()) {

@@ -1,5 +1,7 @@
 package gangway.planner.physical;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import gangway.columnar.Batch;
@@ -45,7 +47,11 @@ final class JoinEnumerator {
     /** Aggregating below a join must be estimated to divide the row count by at least this. */
     private static final double MIN_AGGREGATION_REDUCTION = 3;
 
-    private static final double MIN_HOT_KEY_REDUCTION = 1.25;
+    /** The same for a hot key, or for rows that would cross the network. */
+    private static final double MIN_SHUFFLED_REDUCTION = 1.25;
+
+    /** Statistics do not tell whether the rows of one id are in the same shard. If they are not, the partial step stops grouping. */
+    private static final double CLUSTERING_PROBABILITY = 0.5;
 
     private final JoinGraph graph;
     private final PlanContext context;
@@ -219,6 +225,7 @@ final class JoinEnumerator {
         JoinedSet set = createSet(smallest.left.inputs | smallest.right.inputs, smallest.rowCount);
         for (Split split : splits) {
             addJoins(set, split.left, split.right, split.edge.condition(), split.edge.filters());
+            addKeyShuffles(set, split);
             JoinCondition swapped = split.edge.condition().swapSides();
             if (swapped != null) {
                 addJoins(set, split.right, split.left, swapped, split.edge.filters());
@@ -283,6 +290,39 @@ final class JoinEnumerator {
         }
     }
 
+    /** Adds the trees that join only the keys of the left side, if those have to move. */
+    private void addKeyShuffles(JoinedSet set, Split split) {
+        JoinCondition condition = split.edge.condition();
+        JoinTree rows = split.left.trees.getFirst();
+        KeyShuffle shuffle = KeyShuffle.findShuffle(rows, condition);
+        if (shuffle == null) {
+            return;
+        }
+        JoinTree scan =
+                new JoinTree(rows.inputs(), new JoinTree.KeyScan(shuffle), rows.locality(), rows.rowCount(), 0, false);
+        JoinedSet keys = new JoinedSet(rows.inputs(), rows.rowCount(), shuffle.getSentBytes(), List.of(scan));
+        JoinedSet joined = new JoinedSet(set.inputs, set.rowCount, keys.rowBytes, new ArrayList<>());
+        addJoins(joined, keys, split.right, condition, List.of());
+        addJoins(joined, split.right, keys, requireNonNull(condition.swapSides()), List.of());
+        for (JoinTree keyJoin : joined.trees) {
+            JoinTree.BinaryJoin join = (JoinTree.BinaryJoin) keyJoin.operator();
+            JoinStrategy.Movement movement = join.condition().equals(condition)
+                    ? join.strategy().probeMovement()
+                    : join.strategy().buildMovement();
+            if (movement != JoinStrategy.Movement.NONE) {
+                keepIfCheap(
+                        set,
+                        new JoinTree(
+                                set.inputs,
+                                new JoinTree.KeyLookup(shuffle, keyJoin, split.edge.filters()),
+                                rows.locality(),
+                                set.rowCount,
+                                keyJoin.cost() + shuffle.estimateCost(keyJoin.locality(), set.rowCount),
+                                false));
+            }
+        }
+    }
+
     /** A later join repeats or drops a row of states exactly as it would each of the rows that the states summarize. */
     private void addAggregatedTrees(JoinedSet set) {
         if (aggregation == null
@@ -304,7 +344,12 @@ final class JoinEnumerator {
             // Any reduction also spares the task that would otherwise receive all rows of a hot key.
             boolean hasHotKey = keys.size() == 1
                     && Costs.isHotKey(context.estimateValues(keys.getFirst()).estimateLargestShare(false), taskCount);
-            if (rowCount * (hasHotKey ? MIN_HOT_KEY_REDUCTION : MIN_AGGREGATION_REDUCTION) <= set.rowCount
+            boolean mayBeClustered = mayBeClustered(keys, set.rowCount, tree.locality());
+            if (mayBeClustered) {
+                rowCount -= CLUSTERING_PROBABILITY * (rowCount - context.estimateGroups(keys, set.rowCount));
+            }
+            if (rowCount * (hasHotKey || mayBeClustered ? MIN_SHUFFLED_REDUCTION : MIN_AGGREGATION_REDUCTION)
+                            <= set.rowCount
                     && set.rowCount > Batch.MAX_ROW_COUNT) {
                 double work = Costs.estimateAggregation(
                                 set.rowCount,
@@ -322,6 +367,15 @@ final class JoinEnumerator {
                                 true));
             }
         }
+    }
+
+    /** Returns whether {@code keys} is the id of a parent with few rows, such as an order with its lines, on a cluster of several hosts. */
+    private boolean mayBeClustered(List<ColumnReference> keys, double rowCount, Locality locality) {
+        return keys.size() == 1
+                && !locality.keepsGroupsTogether(keys)
+                && context.estimateNetworkWork(rowCount, Long.BYTES) > 0
+                && context.estimateValues(keys.getFirst()).hasStatistics()
+                && context.estimateGroups(keys, rowCount) * KeyRange.MAX_ROWS_PER_ID >= rowCount;
     }
 
     /** A tree competes with the kept tree of the same locality, or else, in a full set, with the most expensive one. */

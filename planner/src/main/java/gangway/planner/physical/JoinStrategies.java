@@ -365,7 +365,9 @@ final class JoinStrategies {
     private double estimateMovement(
             Input input, Movement movement, double largestKeyShare, int consumerCount, boolean isAligned) {
         int producerCount = input.locality.taskCount();
-        double transferWork = Costs.estimateTransfer(input.rowCount, input.rowBytes);
+        double transferWork = isAligned
+                ? Costs.estimateTransfer(input.rowCount, input.rowBytes)
+                : context.estimateRemoteTransfer(input.rowCount, input.rowBytes);
         return switch (movement) {
             case NONE -> 0;
             case GATHER -> Costs.estimateExchange(transferWork, producerCount, 1, 1);

@@ -20,6 +20,12 @@ record JoinTree(long inputs, Operator operator, Locality locality, double rowCou
             JoinTree probe, JoinTree build, JoinCondition condition, JoinStrategy strategy, List<Expression> filters)
             implements Operator {}
 
+    /** The first scan of {@code shuffle}, which emits only the columns of the condition, and the shard. */
+    record KeyScan(KeyShuffle shuffle) implements Operator {}
+
+    /** The rows of the second scan of {@code shuffle} whose keys {@code keyJoin} has emitted, and the filters on them. */
+    record KeyLookup(KeyShuffle shuffle, JoinTree keyJoin, List<Expression> filters) implements Operator {}
+
     /** The partial step of the aggregation above the joins, grouped by all columns that are needed later. {@code isPadded} tells whether it is the right input of a left join. */
     record PartialAggregation(JoinTree input, List<ColumnReference> keys, boolean isPadded) implements Operator {}
 }

@@ -8,14 +8,12 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.plan.node.ColumnDomain;
 import gangway.plan.node.JoinType;
-import gangway.plan.node.PlanNode;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.cost.Selectivity;
 import gangway.planner.template.BoundScan;
 import gangway.planner.template.ScanTemplate;
 import gangway.sql.algebra.AggregateComputation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,7 +28,7 @@ import java.util.stream.Stream;
  */
 record KeyRange(BoundScan scan, int columnIndex, Supplier<Subplan> values) {
     /** A value that repeats more often refers to a dimension, and occurs in every period. */
-    private static final double MAX_ROWS_PER_ID = 8;
+    static final double MAX_ROWS_PER_ID = 8;
     /** Statistics do not tell whether ids follow the time. */
     private static final double CORRELATION_PROBABILITY = 0.5;
 
@@ -103,18 +101,6 @@ record KeyRange(BoundScan scan, int columnIndex, Supplier<Subplan> values) {
                         bounds.columns().getFirst()),
                 new Comparison(
                         ComparisonOperator.LESS_OR_EQUAL, key, bounds.columns().getLast())));
-        List<ColumnReference> layout = new ArrayList<>(input.columns());
-        layout.addAll(bounds.columns());
-        return input.addNode(
-                new PlanNode.Join(
-                        JoinType.SEMI,
-                        input.node(),
-                        bounds.node(),
-                        List.of(),
-                        Subplan.toPositional(condition, layout),
-                        input.getPositions(input.columns())),
-                input.columns(),
-                input.rowCount(),
-                0);
+        return input.addFilteringJoin(JoinType.SEMI, bounds, List.of(), condition, input.rowCount(), 0);
     }
 }

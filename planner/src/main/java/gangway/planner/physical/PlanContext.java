@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.base.Suppliers;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.EvaluationContext;
@@ -23,11 +24,13 @@ import gangway.planner.template.StageTemplate;
 import gangway.planner.template.WriteTemplate;
 import gangway.sql.algebra.ColumnAllocator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ final class PlanContext {
     private final KeyUseCollector keyUses = new KeyUseCollector();
     private final List<StageTemplate> stages = new ArrayList<>();
     private final List<PlanTemplate.PinnedValue> pinnedValues = new ArrayList<>();
+    private final Supplier<Double> remoteFraction = Suppliers.memoize(this::computeRemoteFraction);
 
     PlanContext(LogicalPlan plan, Bindings bindings, DataLayout layout) {
         sharedQueries = new SharedQueryPlanner(plan.sharedQueries());
@@ -82,6 +86,25 @@ final class PlanContext {
 
     int getWorkerCount() {
         return Math.max(1, layout.getLiveWorkers().length);
+    }
+
+    /** Returns the work that sending or receiving rows adds to {@link Costs#estimateTransfer} if workers are on several hosts. */
+    double estimateNetworkWork(double rowCount, double rowBytes) {
+        return remoteFraction.get() * Costs.estimateNetworkWork(rowCount * rowBytes) / 2;
+    }
+
+    /** Returns the work of either sending or receiving rows, including that of the network. */
+    double estimateRemoteTransfer(double rowCount, double rowBytes) {
+        return Costs.estimateTransfer(rowCount, rowBytes) + estimateNetworkWork(rowCount, rowBytes);
+    }
+
+    /** Returns the fraction of a shuffle's rows that leave their host. */
+    private double computeRemoteFraction() {
+        long hostCount = Arrays.stream(layout.getLiveWorkers())
+                .mapToObj(layout::getWorkerHost)
+                .distinct()
+                .count();
+        return 1 - 1.0 / (double) Math.max(1, hostCount);
     }
 
     ColumnReference createColumn(DataType type, ColumnEstimate estimate) {
@@ -155,6 +178,10 @@ final class PlanContext {
     BoundScan addScan(TableDefinition table, List<ScanColumn> columns, Expression predicate) {
         scans.add(bindScan(table, columns, predicate));
         return scans.getLast();
+    }
+
+    BoundScan getScan(int scanId) {
+        return scans.get(scanId);
     }
 
     /** Returns the scan that {@link #addScan} would add. */

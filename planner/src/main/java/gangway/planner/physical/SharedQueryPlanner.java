@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Plans each shared query once, and its references as scans of the stored rows. Those stay on the workers that computed them,
@@ -36,9 +37,11 @@ final class SharedQueryPlanner {
     private final ListMultimap<Integer, Integer> idsByRecursion = ArrayListMultimap.create();
 
     private final Map<Integer, LogicalPlan.SharedQuery> queriesById;
+    private int lastId;
 
     SharedQueryPlanner(Map<Integer, LogicalPlan.SharedQuery> queriesById) {
         this.queriesById = new HashMap<>(queriesById);
+        lastId = queriesById.keySet().stream().max(Integer::compare).orElse(0);
     }
 
     /** Returns the ids of the recursions outside {@code node} whose work tables it reads, directly or through shared queries. */
@@ -110,11 +113,18 @@ final class SharedQueryPlanner {
 
     /** Stores the rows of {@code plan}, which computes the {@code fields} of {@code node}, and returns a reference to them. */
     QueryNode sharePlan(QueryNode node, List<ColumnReference> fields, Subplan plan) {
-        int id = 1 + queriesById.keySet().stream().max(Integer::compare).orElse(0);
+        int id = ++lastId;
         queriesById.put(id, new LogicalPlan.SharedQuery(node, fields));
         plansById.put(id, plan.forbidReplication());
         addMaterializedStage(id, plan.forbidReplication());
         return new QueryNode.SharedScan(id, fields, fields);
+    }
+
+    /** Stores the rows of {@code plan}, which is partitioned, and returns a factory of their scans. */
+    Supplier<Subplan> storeRows(Subplan plan) {
+        int id = ++lastId;
+        addMaterializedStage(id, plan);
+        return () -> createScan(id, plan);
     }
 
     private static void addMaterializedStage(int id, Subplan query) {

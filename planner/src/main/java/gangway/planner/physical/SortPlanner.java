@@ -24,7 +24,7 @@ final class SortPlanner {
         long neededRowCount = LongMath.saturatedAdd(offset, rowCount);
         Subplan plan = input;
         if (plan.locality().isPartitioned() && neededRowCount != Limit.UNLIMITED) {
-            plan = keepFirstRows(plan, keys, neededRowCount);
+            plan = TopNBound.restrictIfCheaper(keepFirstRows(plan, keys, neededRowCount), keys, neededRowCount);
         }
         plan = plan.gatherRows();
         if (!keys.isEmpty() && neededRowCount > MAX_TOP_N_ROW_COUNT) {

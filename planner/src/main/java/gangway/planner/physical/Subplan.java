@@ -10,6 +10,8 @@ import gangway.expression.Expressions;
 import gangway.expression.WindowFunction;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.Partitioning;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Expand;
@@ -209,6 +211,26 @@ record Subplan(
                 Costs.estimateSort(rowCount, rowCount));
     }
 
+    /** Adds a semi or anti join with {@code build}, whose rows are in this plan's tasks already. */
+    Subplan addFilteringJoin(
+            JoinType type,
+            Subplan build,
+            List<JoinKey> keys,
+            @Nullable Expression residual,
+            double newRowCount,
+            double addedWork) {
+        List<ColumnReference> layout = new ArrayList<>(columns);
+        layout.addAll(build.columns);
+        Join join = new Join(
+                type,
+                node,
+                build.node,
+                keys,
+                residual == null ? null : toPositional(residual, layout),
+                IntStream.range(0, columns.size()).boxed().toList());
+        return addNode(join, columns, newRowCount, addedWork);
+    }
+
     Subplan prepareToEvaluate(List<? extends Expression> expressions) {
         return expressions.stream().anyMatch(FunctionRegistry::isVolatile) ? forbidReplication() : this;
     }
@@ -270,6 +292,14 @@ record Subplan(
                 .addProjection(columns);
     }
 
+    /** Sends each row to the task that scans the shard in {@code shardColumn}, in a stage with {@code target} as its locality. */
+    Subplan routeToShards(ColumnReference shardColumn, Locality target) {
+        return addExchange(
+                new Partitioning.ByShard(getPosition(shardColumn), new int[0], /* allowsPrunedShards= */ true),
+                null,
+                target.withKeys(List.of()));
+    }
+
     /** Brings rows that agree on {@code keys} to the same task, unless they already are there. */
     Subplan colocateGroups(List<? extends Expression> keys) {
         if (locality.keepsGroupsTogether(keys)) {
@@ -297,7 +327,21 @@ record Subplan(
                 rowCount,
                 rowBytes,
                 origin,
-                locality.getShardCount()));
+                locality.getShardCount(),
+                countHashKeys(output)));
+    }
+
+    private double countHashKeys(Partitioning output) {
+        if (!(output instanceof Partitioning.Hash hash)
+                || !hash.hotKeys().hashes().isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double keyCount = 1;
+        for (int position : hash.keyColumns()) {
+            ColumnEstimate key = context.estimateValues(columns.get(position));
+            keyCount *= key.hasStatistics() ? key.domainSize() : Double.POSITIVE_INFINITY;
+        }
+        return keyCount;
     }
 
     private Subplan addExchange(Partitioning output, @Nullable RowOrigin origin, Locality newLocality) {

@@ -79,7 +79,10 @@ final class StageDraft {
     /** Returns whether the stage sends or receives hash partitions, with a stream for each pair of tasks. */
     boolean isShuffled() {
         return Stream.concat(Stream.of(this), producers.stream())
-                .anyMatch(stage -> !stage.template.output().keyColumns().isEmpty() && stage.template.origin() == null);
+                .map(stage -> stage.template)
+                .anyMatch(stage -> stage.output() instanceof Partitioning.ByShard byShard
+                        ? byShard.allowsPrunedShards()
+                        : !stage.output().keyColumns().isEmpty() && stage.origin() == null);
     }
 
     /** Creates one task, which has all partitions. */

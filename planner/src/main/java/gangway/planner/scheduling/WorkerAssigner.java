@@ -29,6 +29,12 @@ final class WorkerAssigner {
 
     private static final int MAX_UNCOMBINED_WRITER_COUNT = 8;
 
+    /** What a hash table or a sort adds to the memory of a received row. */
+    private static final int ROW_OVERHEAD_BYTES = 16;
+
+    /** Most keys then have a task of their own, and further tasks would only get empty streams. */
+    private static final int MAX_TASKS_PER_KEY = 2;
+
     private static final int[] NO_CANDIDATES = {};
 
     private final DataLayout layout;
@@ -310,17 +316,24 @@ final class WorkerAssigner {
         int producerCount = 1;
         int streamsPerTask = 0;
         double shuffledBytes = 0;
+        double keyCount = 1;
         for (StageDraft producer : stage.producers) {
             producerCount = Math.max(producerCount, producer.workers.length);
             if (!producer.template.output().keyColumns().isEmpty()) {
                 streamsPerTask += producer.workers.length;
-                shuffledBytes += producer.template.rowCount() * producer.template.rowBytes();
+                shuffledBytes += producer.template.rowCount() * (producer.template.rowBytes() + ROW_OVERHEAD_BYTES);
+                keyCount = Math.max(keyCount, producer.template.keyCount());
             }
         }
         int taskCount = isBusy
                 ? Costs.chooseBusyTaskCount(stage.work, producerCount, grid.getWorkerCount(), loads.getBacklogNanos())
                 : Costs.chooseTaskCount(stage.work, producerCount, grid.getWorkerCount());
-        return Math.max(taskCount, Costs.chooseMinTaskCount(shuffledBytes, Math.max(1, streamsPerTask), coreCount));
+        if (streamsPerTask == 0) {
+            return taskCount;
+        }
+        return (int) Math.min(
+                Math.max(taskCount, Costs.chooseMinTaskCount(shuffledBytes, streamsPerTask, coreCount)),
+                MAX_TASKS_PER_KEY * keyCount);
     }
 
     /** Returns those of {@code eligibleWorkers} that the query uses already, or all of them if it uses none. */

@@ -3,6 +3,7 @@ package gangway.planner.template;
 import gangway.columnar.Batch;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.ColumnDomain;
@@ -96,6 +97,8 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
 
     /** Returns whether the scan finds the rows that an {@code UPDATE} or {@code DELETE} modifies. */
     public boolean readsRowId() {
-        return columns.stream().anyMatch(column -> column.id() < 0);
+        return columns.stream()
+                .anyMatch(column -> column.id() < 0
+                        && column.id() != ColumnDefinition.ROW_ID.getFirst().id());
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowBytes the estimated size of an output row
  * @param origin null unless {@code output} can leave all but hot keys in their partitions
  * @param shardCount the number of partitions if they must be shards, even though the stage may scan no table; otherwise 0
+ * @param keyCount the number of different hash keys in the output if statistics tell it, and otherwise infinity
  */
 public record StageTemplate(
         PlanNode root,
@@ -23,13 +24,15 @@ public record StageTemplate(
         double rowCount,
         double rowBytes,
         @Nullable RowOrigin origin,
-        int shardCount) {
+        int shardCount,
+        double keyCount) {
     public StageTemplate(
             PlanNode root, Partitioning output, boolean hasFreeWidth, double work, double rowCount, double rowBytes) {
-        this(root, output, hasFreeWidth, work, rowCount, rowBytes, null, 0);
+        this(root, output, hasFreeWidth, work, rowCount, rowBytes, null, 0, Double.POSITIVE_INFINITY);
     }
 
     public StageTemplate withRoot(PlanNode newRoot, double newWork) {
-        return new StageTemplate(newRoot, output, hasFreeWidth, newWork, rowCount, rowBytes, origin, shardCount);
+        return new StageTemplate(
+                newRoot, output, hasFreeWidth, newWork, rowCount, rowBytes, origin, shardCount, keyCount);
     }
 }

@@ -1,0 +1,261 @@
+package gangway.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.DataType;
+import gangway.plan.DistributedPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.Stage;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import gangway.planner.scheduling.PlanResizer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares the answers of the plans that avoid moving rows with DuckDB's. The tables have a few thousand rows with many ties and NULLs,
+ * and their statistics claim enough rows for those plans.
+ */
+class ShuffleReductionTest {
+    private static final int QUERY_COUNT = 12;
+    private static final List<String> DIRECTIONS =
+            List.of("ASC NULLS FIRST", "ASC NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST");
+    private static final List<String> SORT_KEYS =
+            List.of("a", "b", "c", "d", "t", "c - d", "CAST(c AS DOUBLE PRECISION)");
+
+    @AutoClose
+    private final Planner planner = new Planner();
+
+    static IntStream generateSeeds() {
+        return DistributedAnswerTest.generateSeeds();
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void boundsALargeTopN(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        String padding = "SELECT id, a, b, c, d, t"
+                + IntStream.range(0, 40)
+                        .mapToObj(index -> ", t || '" + index + "'")
+                        .collect(Collectors.joining());
+
+        compareAnswers(
+                random,
+                150,
+                () -> "%s FROM x WHERE %s ORDER BY %s, id LIMIT %s OFFSET %s"
+                        .formatted(
+                                padding,
+                                drawElement(random, "true", "true", "a <> 1", "c + d < 3", "id + 0 < 0"),
+                                drawOrder(random),
+                                random.nextInt(400, 1200),
+                                random.nextInt(3) * 100),
+                plan -> plan.stages().stream().anyMatch(Stage::isMaterialized));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void joinsOnlyTheKeysOfWideRows(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+
+        compareAnswers(
+                random,
+                seed % 3 == 0 ? 150 : 8,
+                () -> "SELECT x.* FROM x %s WHERE %s AND %s (SELECT 1 FROM y WHERE %s) ORDER BY x.id"
+                        .formatted(
+                                drawElement(
+                                        random,
+                                        "",
+                                        "",
+                                        "JOIN (SELECT DISTINCT a FROM z WHERE a IN (0, 1, 2)) z USING (a)"),
+                                drawElement(random, "true", "x.a IN (1, 2, 3, 4)", "x.b <> x.d"),
+                                drawElement(random, "EXISTS", "NOT EXISTS", "NOT EXISTS"),
+                                drawElement(
+                                        random,
+                                        "y.d = x.d",
+                                        "y.c = x.d",
+                                        "y.d = x.d + 1",
+                                        "y.d = x.d AND y.c < x.c",
+                                        "y.d IS NOT DISTINCT FROM x.d",
+                                        "y.d = x.d AND y.id + 0 < 0")),
+                plan -> plan.stages().stream().anyMatch(stage -> stage.getOutput() instanceof Partitioning.ByShard));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"missing_delivery_scans, 0.6", "underpriced_accounts, 0.8"})
+    void spendsCpuTimeToSaveBytesOnlyBetweenHosts(String template, double maxRatio) throws IOException {
+        String sql = Iterables.find(
+                        FullClose.readQueries(), query -> query.template().equals(template))
+                .sql();
+        FakeCatalog catalog = FullClose.createCatalog(24, /* scale= */ 1, /* spreadsHotKeys= */ true);
+        double bytesBetweenHosts = sumOutputBytes(catalog.planQuery(planner, sql));
+        catalog.setHostCount(1);
+
+        try (Planner otherPlanner = new Planner()) {
+            assertThat(bytesBetweenHosts).isLessThan(maxRatio * sumOutputBytes(catalog.planQuery(otherPlanner, sql)));
+        }
+    }
+
+    @Test
+    void givesAShuffleByFewKeysFewConsumers() throws IOException {
+        DistributedPlan plan = FullClose.createCatalog(400, /* scale= */ 25, /* spreadsHotKeys= */ true)
+                .planQuery(
+                        planner,
+                        "SELECT rank() OVER (PARTITION BY service_level ORDER BY weight_kg) FROM consignments");
+
+        assertThat(plan.stages())
+                .filteredOn(stage -> !PlanNodes.findNodes(stage.root(), PlanNode.Window.class)
+                        .isEmpty())
+                .singleElement()
+                .satisfies(stage -> assertThat(stage.workers()).hasSizeBetween(6, 14));
+    }
+
+    private static double sumOutputBytes(DistributedPlan plan) {
+        return plan.stages().stream()
+                .filter(stage -> !stage.isMaterialized())
+                .mapToDouble(Stage::estimatedOutputBytes)
+                .sum();
+    }
+
+    private void compareAnswers(
+            RandomGenerator random,
+            int workerCount,
+            Supplier<String> queries,
+            Predicate<DistributedPlan> hasExpectedShape)
+            throws SQLException {
+        FakeCatalog catalog = new FakeCatalog(workerCount);
+        catalog.setHostCount(workerCount);
+        InMemoryCluster cluster = new InMemoryCluster();
+        List<Distribution> layouts = new ArrayList<>(
+                DistributedAnswerTest.listSpreadLayouts(workerCount, random).subList(0, 4));
+        layouts.add(new Distribution.Hashed(List.of(0), workerCount));
+        layouts.add(new Distribution.Hashed(List.of(4), workerCount));
+        layouts.add(new Distribution.Unkeyed(workerCount));
+        Distribution layout = layouts.get(random.nextInt(layouts.size()));
+        int matchedCount = 0;
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement reference = connection.createStatement()) {
+            reference.execute("SET threads = 1");
+            addTable("x", layout, 3000, catalog, cluster, reference, random);
+            addTable("y", layout, 300, catalog, cluster, reference, random);
+            addTable("z", layout, 100, catalog, cluster, reference, random);
+            for (int index = 0; index < QUERY_COUNT; index++) {
+                String sql = queries.get();
+                double delayNanos = index % 3 == 0 ? 1e9 : Double.NaN;
+                BoundQuery query = catalog.bindQuery(planner, sql);
+                DistributedPlan plan = query.planDistributed(
+                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, Set.of(), _ -> delayNanos));
+                matchedCount += hasExpectedShape.test(plan) ? 1 : 0;
+
+                assertThat(formatRows(cluster.executePlan(index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1))))
+                        .as(() -> sql + "\n" + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of())))
+                        .isEqualTo(formatRows(queryRows(reference, sql)));
+            }
+        }
+        assertThat(matchedCount).as("plans with the expected shape").isPositive();
+    }
+
+    private static void addTable(
+            String name,
+            Distribution layout,
+            int rowCount,
+            FakeCatalog catalog,
+            InMemoryCluster cluster,
+            Statement reference,
+            RandomGenerator random)
+            throws SQLException {
+        TableDefinition table = catalog.addTable(
+                name,
+                layout,
+                20_000_000,
+                new FakeCatalog.Column("a", DataType.INTEGER, 100_000),
+                new FakeCatalog.Column("b", DataType.INTEGER, 100_000),
+                new FakeCatalog.Column("c", DataType.ofNumeric(8, 2), 100_000),
+                new FakeCatalog.Column("d", DataType.BIGINT, 1_000_000),
+                new FakeCatalog.Column("id", DataType.BIGINT, 1_000_000),
+                new FakeCatalog.Column("t", DataType.TEXT, 100_000),
+                new FakeCatalog.Column("u", DataType.BIGINT, 100_000));
+        StringJoiner rows = new StringJoiner("), (", "INSERT INTO " + name + " VALUES (", ")");
+        for (long id = 0; id < rowCount; id++) {
+            List<@Nullable Object> row = Arrays.asList(
+                    drawValue(random, 6),
+                    drawValue(random, 6),
+                    drawValue(random, 40) instanceof Long value ? BigDecimal.valueOf(value * 50, 2) : null,
+                    drawValue(random, 400),
+                    id,
+                    drawValue(random, 30) instanceof Long value ? "t" + value : null,
+                    random.nextLong(1000));
+            cluster.insertRow(table, row);
+            rows.add(row.stream()
+                    .map(value -> value instanceof String ? "'" + value + "'" : String.valueOf(value))
+                    .collect(Collectors.joining(", ")));
+        }
+        reference.execute(
+                "CREATE TABLE %s (a integer, b integer, c numeric(8, 2), d bigint, id bigint, t text, u bigint); %s"
+                        .formatted(name, rows));
+    }
+
+    private static @Nullable Long drawValue(RandomGenerator random, int valueCount) {
+        return random.nextInt(7) == 0 ? null : random.nextLong(valueCount);
+    }
+
+    private static String drawElement(RandomGenerator random, String... elements) {
+        return elements[random.nextInt(elements.length)];
+    }
+
+    private static String drawOrder(RandomGenerator random) {
+        return random.ints(random.nextInt(1, 5), 0, SORT_KEYS.size())
+                .mapToObj(index -> SORT_KEYS.get(index) + " " + DIRECTIONS.get(random.nextInt(DIRECTIONS.size())))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static List<List<@Nullable Object>> queryRows(Statement reference, String sql) throws SQLException {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        try (ResultSet result = reference.executeQuery(sql)) {
+            while (result.next()) {
+                List<@Nullable Object> row = new ArrayList<>();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(result.getObject(column));
+                }
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private static List<String> formatRows(List<List<@Nullable Object>> rows) {
+        return rows.stream()
+                .map(row -> row.stream()
+                        .map(value -> value instanceof Number
+                                ? new BigDecimal(value.toString())
+                                        .stripTrailingZeros()
+                                        .toPlainString()
+                                : String.valueOf(value))
+                        .collect(Collectors.joining(", ")))
+                .toList();
+    }
+}
