@@ -86,14 +86,14 @@ class ScaleOutTest {
     @ParameterizedTest(name = "workers={0} scale={1} spreadsHotKeys={2}")
     @CsvSource(textBlock = """
             # workers, scale, spreads, tasks,  streams, GB,   the busiest worker's rows over the mean, the longest task in ms
-            24,        1,     false,   6700,   14000,   18,   1.65, 250
-            400,       4,     false,   64000,  235000,  70,   5,    300
-            400,       25,    false,   74000,  1120000, 425,  4.5,  650
-            1000,      4,     false,   184000, 660000,  82,   10.5, 250
-            1000,      62,    false,   225000, 7000000, 1110, 9,    1600
-            400,       4,     true,    68000,  248000,  77,   2.3,  300
-            400,       25,    true,    82000,  1180000, 465,  2.3,  650
-            1000,      4,     true,    195000, 680000,  91,   2.3,  250
+            24,        1,     false,   6840,   14100,   15,   1.65, 250
+            400,       4,     false,   67500,  235000,  64,   5,    300
+            400,       25,    false,   75900,  973000,  369,  4.5,  450
+            1000,      4,     false,   186000, 651000,  77,   10.5, 250
+            1000,      62,    false,   228000, 6630000, 922,  9,    1000
+            400,       4,     true,    71700,  249000,  70,   2.3,  300
+            400,       25,    true,    84800,  1030000, 408,  2.3,  450
+            1000,      4,     true,    195000, 682000,  86,   2.3,  250
             """)
     void boundsTheCostOfACloseOnBusyWorkers(
             int workerCount,
