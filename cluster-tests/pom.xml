@@ -50,6 +50,8 @@
           <environmentVariables>
             <!-- Most clusters end before a warm-up could pay off. -->
             <GANGWAY_WARM_UP>false</GANGWAY_WARM_UP>
+            <!-- A repeated statement then does its work again, and every cached result is compared with the new one. -->
+            <GANGWAY_VERIFY_RESULT_CACHE>true</GANGWAY_VERIFY_RESULT_CACHE>
           </environmentVariables>
         </configuration>
       </plugin>

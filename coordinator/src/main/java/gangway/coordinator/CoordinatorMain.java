@@ -1,10 +1,14 @@
 package gangway.coordinator;
 
+import gangway.coordinator.cache.ResultCache;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
+import gangway.node.options.ByteSizeConverter;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,6 +29,20 @@ public final class CoordinatorMain extends NodeCommand {
             description = "The port for the HTTP API and the console.")
     private int httpPort;
 
+    @Option(
+            names = "--result-cache-size",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            showDefaultValue = Visibility.NEVER,
+            description = "Memory for the results of repeated reads; 0 turns the cache off. Default: 1/16 of the heap.")
+    private long resultCacheBytes = Runtime.getRuntime().maxMemory() / 16;
+
+    /** Finds wrong hits. It is off because it gives up the cache's gain; turn it on in tests. See journal/result-cache.md. */
+    @Option(
+            names = "--verify-result-cache",
+            description = "Runs every cached read again, and fails it if the rows differ.")
+    private boolean verifiesResultCache;
+
     @Mixin
     private final PlannedStop plannedStop = new PlannedStop();
 
@@ -38,6 +56,17 @@ public final class CoordinatorMain extends NodeCommand {
 
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
-        return CoordinatorNode.start(config, sqlPort, httpPort, plannedStop.getTimeout());
+        long maxCacheBytes = Runtime.getRuntime().maxMemory() / 4;
+        if (resultCacheBytes > maxCacheBytes) {
+            throw new StartupException(
+                    "--result-cache-size is %s bytes, but a quarter of the heap is only %s; raise -Xmx"
+                            .formatted(resultCacheBytes, maxCacheBytes));
+        }
+        return CoordinatorNode.start(
+                config,
+                sqlPort,
+                httpPort,
+                plannedStop.getTimeout(),
+                new ResultCache.Options(resultCacheBytes, verifiesResultCache));
     }
 }

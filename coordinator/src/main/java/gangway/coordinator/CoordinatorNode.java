@@ -2,6 +2,7 @@ package gangway.coordinator;
 
 import com.google.common.io.Closer;
 import gangway.control.protocol.ClusterStop;
+import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.http.HttpApiServer;
@@ -27,11 +28,12 @@ public final class CoordinatorNode implements AutoCloseable {
     private CoordinatorNode() {}
 
     /** Binds the ports and returns. Clients wait until the managers have registered the coordinator. */
-    public static CoordinatorNode start(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout)
+    public static CoordinatorNode start(
+            NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout, ResultCache.Options cacheOptions)
             throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.startServices(config, sqlPort, httpPort, stopTimeout);
+            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions);
             return node;
         } catch (IOException | RuntimeException exception) {
             node.close();
@@ -39,7 +41,9 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void startServices(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout) throws IOException {
+    private void startServices(
+            NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout, ResultCache.Options cacheOptions)
+            throws IOException {
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
@@ -52,7 +56,7 @@ public final class CoordinatorNode implements AutoCloseable {
         Credentials credentials = config.credentials();
         PostgresServer sqlServer = new PostgresServer(config.listenAddress(), sqlPort);
         resources.register(sqlServer::close);
-        SessionStack stack = SessionStack.start(config, endpoint, credentials);
+        SessionStack stack = SessionStack.start(config, endpoint, credentials, cacheOptions);
         resources.register(stack::close);
         QueryService queries = stack.queries();
         resources.register(

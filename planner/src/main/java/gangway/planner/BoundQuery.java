@@ -64,6 +64,11 @@ public final class BoundQuery {
         return statement.getPastTables();
     }
 
+    /** Returns null if the statement's result must not be cached. */
+    public @Nullable PlanIdentity findIdentity() {
+        return PlanIdentity.tryCreate(plan, getPastTables());
+    }
+
     /** Records, in {@code usage}, the joins and windows for which a spread column would matter. */
     public void recordKeyUses(KeyUsage usage) {
         usage.addUses(plan.rowCountsByKeyUse());

@@ -31,11 +31,14 @@ final class GangwayCluster implements Database {
     private final JsonNode nodes;
     private final List<Integer> sqlPorts;
 
-    GangwayCluster(Path checkout, Path directory, BenchmarkOptions options, int basePort) throws IOException {
+    GangwayCluster(Path checkout, Path directory, BenchmarkOptions options, int basePort, boolean usesResultCache)
+            throws IOException {
         this.launcher = checkout.resolve("bin/gangway");
         this.directory = directory;
         pinsWorkers = options.pinsWorkers;
-        List<Object> command = new ArrayList<>(List.of(launcher, "cluster", "start", "--directory", directory));
+        List<Object> command =
+                new ArrayList<>(usesResultCache ? List.of() : List.of("env", "GANGWAY_RESULT_CACHE_SIZE=0"));
+        command.addAll(List.of(launcher, "cluster", "start", "--directory", directory));
         command.addAll(List.of("--workers", options.workerCount, "--base-port", basePort));
         if (pinsWorkers) {
             command.add("--pin-workers");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,10 +89,16 @@ public final class ReplayCloseCommand implements Callable<Integer> {
     }
 
     private Connection openConnection(int client, String user) throws SQLException {
-        return DriverManager.getConnection(
+        Connection connection = DriverManager.getConnection(
                 "jdbc:postgresql://%s/gangway".formatted(coordinators.get(client % coordinators.size())),
                 user,
                 Objects.requireNonNullElse(System.getenv("PGPASSWORD"), ""));
+        try (Statement statement = connection.createStatement()) {
+            // Releases up to 0.5.0, with which a replay may be compared, have no such row.
+            statement.execute(
+                    "SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'gangway.result_cache'");
+        }
+        return connection;
     }
 
     private void writeHistory(List<QueryOutcome> outcomes, Instant startTime) throws IOException {

@@ -26,6 +26,7 @@ final class Testbed implements Closeable {
     private final BenchmarkOptions options;
     private final Dataset dataset;
     private final TrinoTuning trinoTuning;
+    private final boolean usesResultCache;
     private final Map<SystemName, Database> databases = new ConcurrentSkipListMap<>();
     private final Thread shutdownHook = new Thread(this::stopSystems);
 
@@ -34,6 +35,11 @@ final class Testbed implements Closeable {
     }
 
     Testbed(BenchmarkOptions options, Dataset dataset, TrinoTuning trinoTuning) {
+        this(options, dataset, trinoTuning, /* usesResultCache= */ false);
+    }
+
+    Testbed(BenchmarkOptions options, Dataset dataset, TrinoTuning trinoTuning, boolean usesResultCache) {
+        this.usesResultCache = usesResultCache;
         this.options = options;
         this.dataset = dataset;
         this.trinoTuning = trinoTuning;
@@ -72,8 +78,10 @@ final class Testbed implements Closeable {
         int port = options.basePort
                 + List.of(SystemName.values()).indexOf(system) * (options.workerCount + NON_WORKER_PORT_COUNT);
         Database database = switch (system) {
-            case GANGWAY -> new GangwayCluster(options.checkout, createStateDirectory(), options, port);
-            case BASELINE -> new GangwayCluster(options.baselineCheckout, createStateDirectory(), options, port);
+            case GANGWAY ->
+                new GangwayCluster(options.checkout, createStateDirectory(), options, port, usesResultCache);
+            case BASELINE ->
+                new GangwayCluster(options.baselineCheckout, createStateDirectory(), options, port, usesResultCache);
             case DUCKDB -> new DuckDbPool();
             case CLICKHOUSE -> new ClickHouseServer(options.checkout, createStateDirectory(), port);
             case POSTGRESQL -> new PostgresServer(port);

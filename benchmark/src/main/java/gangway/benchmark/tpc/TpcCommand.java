@@ -41,7 +41,7 @@ public final class TpcCommand implements Callable<Integer> {
     private Suite suite = Suite.h;
 
     @Option(names = "--url", description = "The JDBC URL of any database whose driver is on the class path.")
-    private String url = "jdbc:postgresql://127.0.0.1:5430/gangway?user=admin";
+    private String url = "jdbc:postgresql://127.0.0.1:5430/gangway?user=admin&options=-c%20gangway.result_cache=off";
 
     @Option(names = "--scale", description = "The scale factor; 1 is about 1 GB of text.")
     private double scaleFactor = 1;

@@ -80,8 +80,12 @@ public final class DemoCommand implements Callable<Integer> {
         List<LocalNode> coordinators = cluster.startCluster(settings).listNodes(NodeRole.COORDINATOR);
 
         System.out.printf("Month-end close at scale %s with %,d clients, seed %s%n", scale, clientCount, seed);
+        // The timings are to be those of the engine, although the trace repeats some statements.
+        List<String> urls = coordinators.stream()
+                .map(node -> node.formatJdbcUrl() + "?options=-c%20gangway.result_cache=off")
+                .toList();
         ReplayReport report = MonthEndClose.generate(new WorkloadSize(scale, WORKER_COUNT), seed, clientCount)
-                .loadAndRun(coordinators.stream().map(LocalNode::formatJdbcUrl).toList(), new ProgressPrinter());
+                .loadAndRun(urls, new ProgressPrinter());
         System.out.printf("%n%s%n", report.formatSummary());
 
         if (!shouldExit) {

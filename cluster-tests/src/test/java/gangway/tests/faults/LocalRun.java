@@ -10,6 +10,10 @@ import java.util.function.Consumer;
 
 /** Runs a scenario under the workload on a new cluster on this machine, and checks the history. */
 final class LocalRun {
+    /** Every hit runs again and is compared, so the load is real. Set the variable to false to check the answers of real hits. */
+    private static final String CACHE_VARIABLE =
+            "GANGWAY_VERIFY_RESULT_CACHE=" + System.getenv().getOrDefault("GANGWAY_VERIFY_RESULT_CACHE", "true");
+
     private static final int WORKER_COUNT = 4;
     /** Less than the sum of the teams' limits, so that queries also wait for capacity. */
     private static final int WORKER_THREADS = 12;
@@ -39,7 +43,7 @@ final class LocalRun {
             throws Exception {
         ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, workerCount, WORKER_THREADS, JVM_OPTIONS);
         try (HistoryFile history = new HistoryFile(options.directory);
-                ProcessCluster cluster = new ProcessCluster(options.directory, shape)) {
+                ProcessCluster cluster = new ProcessCluster(options.directory, shape, CACHE_VARIABLE)) {
             cluster.startNodes();
             try (Workload workload =
                     new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {

@@ -251,6 +251,11 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Returns the epoch of the latest events. Unlike a catalog version, it does not recur after a forced recovery. */
+    public long getEpochId() {
+        return channel.getEpochId();
+    }
+
     public long getClusterId() {
         return channel.getClusterId();
     }

@@ -40,6 +40,7 @@ final class ManagerChannel {
     private @Nullable List<Command> withheldCommands = new ArrayList<>();
 
     private long clusterId;
+    private long epochId;
     private int coordinatorId;
     private @Nullable String leaderAddress;
     private long leaderTerm = -1;
@@ -145,6 +146,7 @@ final class ManagerChannel {
     List<Event> receiveBatch(String sender, CoordinatorMessage.EventBatch batch, long nowMillis) {
         leaderHeardAtMillis = nowMillis;
         clusterId = batch.clusterId();
+        epochId = batch.epochId();
         coordinatorId = batch.coordinatorId();
         while (appliedCommandNumber < batch.appliedCommandNumber()) {
             unacknowledgedBytes -= CommandBatch.estimateBytes(unacknowledgedCommands.remove());
@@ -248,6 +250,10 @@ final class ManagerChannel {
     private void sendBatch(long firstCommandNumber, List<Command> commands) {
         sendToLeader(
                 new CommandBatch(coordinatorId, identity.bootId(), firstCommandNumber, commands, receivedEventNumber));
+    }
+
+    long getEpochId() {
+        return epochId;
     }
 
     long getClusterId() {

@@ -119,6 +119,7 @@ final class CoordinatorMonitor {
             var batch = new CoordinatorMessage.EventBatch(
                     context.leaderTerm,
                     context.state.getClusterId(),
+                    context.state.getHistory().getPosition().epochId(),
                     identity.bootId(),
                     coordinator.getCoordinatorId(),
                     coordinator.getAppliedCommandNumber(),

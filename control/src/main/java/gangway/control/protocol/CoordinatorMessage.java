@@ -9,11 +9,13 @@ public sealed interface CoordinatorMessage {
     /**
      * Consecutive events, possibly none, from the leader of {@code term}.
      *
+     * @param epochId that of the leader's {@link HistoryPosition}
      * @param appliedCommandNumber acknowledges the commands up to this number
      */
     record EventBatch(
             long term,
             long clusterId,
+            long epochId,
             long bootId,
             int coordinatorId,
             long appliedCommandNumber,

@@ -10,8 +10,13 @@ public sealed interface Outcome {
      * A read is complete. A write has stored its files, and its ticket now awaits the commit.
      *
      * @param writtenRowCount null for a read
+     * @param isCacheHit whether the rows came from the result cache
      */
-    record Succeeded(@Nullable Long writtenRowCount) implements Outcome {}
+    record Succeeded(@Nullable Long writtenRowCount, boolean isCacheHit) implements Outcome {
+        public Succeeded(@Nullable Long writtenRowCount) {
+            this(writtenRowCount, false);
+        }
+    }
 
     /** The ticket ends: as cancelled if {@code error} has SQLSTATE 57014, otherwise as failed. */
     record Failed(SqlError error) implements Outcome {}

@@ -75,6 +75,9 @@ public final class LiveTicket {
     @Nullable
     Long writtenRowCount;
 
+    /** Set by the command that finishes the ticket, so no snapshot has it. */
+    boolean isCacheHit;
+
     /** The catalog version of the latest grant. */
     long grantCatalogVersion;
 
@@ -194,7 +197,8 @@ public final class LiveTicket {
                 request.userId(),
                 admission.getPriority(),
                 waitMillis,
-                null);
+                null,
+                isCacheHit);
     }
 
     static SqlError truncateError(SqlError error) {

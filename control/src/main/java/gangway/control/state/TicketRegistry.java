@@ -186,6 +186,7 @@ public final class TicketRegistry {
             case Outcome.Succeeded succeeded -> {
                 ticket.writtenRowCount = succeeded.writtenRowCount();
                 if (ticket.writeId == 0) {
+                    ticket.isCacheHit = succeeded.isCacheHit();
                     finishTicket(ticket, TicketState.SUCCEEDED, null);
                 }
             }

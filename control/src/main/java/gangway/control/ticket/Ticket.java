@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority null up to release 0.5.0, which stands for {@code NORMAL}
  * @param waitMillis the time in the queue until the ticket last left it; 0 up to release 0.5.0
  * @param forecast present only in a manager's reply about a ticket that is queued or holds a grant
+ * @param isCacheHit whether the read succeeded with rows from the result cache
  */
 public record Ticket(
         long ticketId,
@@ -53,7 +54,8 @@ public record Ticket(
         long userId,
         Priority priority,
         long waitMillis,
-        @Nullable Forecast forecast) {
+        @Nullable Forecast forecast,
+        boolean isCacheHit) {
 
     /** Stands for a text that has been erased. It is not valid SQL. */
     public static final String ERASED_TEXT = "<erased>";
@@ -169,6 +171,7 @@ public record Ticket(
                 userId,
                 priority,
                 waitMillis,
-                newForecast);
+                newForecast,
+                isCacheHit);
     }
 }

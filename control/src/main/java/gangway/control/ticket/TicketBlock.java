@@ -38,6 +38,7 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
     private static final int HAS_RUN_TIME = 4;
     private static final int HAS_USER_ID = 8;
     private static final int HAS_PRIORITY_AND_WAIT = 16;
+    private static final int IS_CACHE_HIT = 32;
 
     public static TicketBlock encodeTickets(List<Ticket> tickets) {
         ByteArrayDataOutput fields = ByteStreams.newDataOutput();
@@ -114,6 +115,7 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 | HAS_USER_ID
                 | HAS_PRIORITY_AND_WAIT
                 | (ticket.writtenRowCount() == null ? 0 : HAS_ROW_COUNT)
+                | (ticket.isCacheHit() ? IS_CACHE_HIT : 0)
                 | (ticket.isPrivileged() ? IS_PRIVILEGED : 0));
         if (ticket.writtenRowCount() != null) {
             output.writeLong(ticket.writtenRowCount());
@@ -166,7 +168,8 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 (flags & HAS_USER_ID) == 0 ? 0 : fields.getLong(),
                 (flags & HAS_PRIORITY_AND_WAIT) == 0 ? Priority.NORMAL : Priority.valueOf(readString(fields)),
                 (flags & HAS_PRIORITY_AND_WAIT) == 0 ? 0 : fields.getLong(),
-                null);
+                null,
+                (flags & IS_CACHE_HIT) != 0);
     }
 
     private static @Nullable SqlError readError(ByteBuffer fields, @Nullable ByteBuffer texts) {

@@ -102,6 +102,7 @@ class TicketHistoryTest {
                 14,
                 hasFailed ? Priority.BATCH : Priority.URGENT,
                 15,
-                null);
+                null,
+                ticketId % 5 == 0);
     }
 }

@@ -129,6 +129,11 @@ public final class ControlPlane {
         return lastAnalyzeVersion;
     }
 
+    /** See {@link CoordinatorController#getEpochId}. The handler of an effect gets the epoch of that effect. */
+    public synchronized long getEpochId() {
+        return controller.getEpochId();
+    }
+
     public String getCoordinatorName() {
         return coordinatorName;
     }

@@ -54,6 +54,7 @@ final class AttemptRunner implements Attempt.Listener {
     /** Set once a long attempt has been lost, or from the start if the session asks for it. */
     private @Nullable SplitSequence splits;
 
+    private @Nullable CachedRead recordedRead;
     private long grantNanos;
     private Duration runTime = Duration.ZERO;
 
@@ -92,6 +93,11 @@ final class AttemptRunner implements Attempt.Listener {
                 : splits.startAttempt(run.plan(), run.catalog(), run.baseVersion(), specification.authorization());
         handle.setReadSet(new ReadSet(readVersion, run.plan().tables()));
         ResultSpool spool = specification.createSpool(services.spoolSpace(), grant.hasSpacePriority());
+        // Splits may read the version of an earlier grant.
+        recordedRead = splits == null ? statement.findCachedRead() : null;
+        if (recordedRead != null) {
+            recordedRead.startRecording(spool);
+        }
         Attempt attempt = new Attempt(services, grant, run.plan(), run.catalog(), spool, this);
         startNextRun(attempt);
         running = new RunningAttempt(attempt, new AttemptWatchdog(services, events, statement, attempt));
@@ -125,6 +131,9 @@ final class AttemptRunner implements Attempt.Listener {
         }
         if (splits != null) {
             splits.close();
+        }
+        if (recordedRead != null) {
+            recordedRead.stopRecording();
         }
     }
 
@@ -209,14 +218,16 @@ final class AttemptRunner implements Attempt.Listener {
             retainProfile(grant.ticketId(), result.reports());
         }
         QueryStatistics statistics = new QueryStatistics(attempt.getPlan(), attempt.getCatalog(), result.reports());
-        if (result.failure() == null && splits == null) {
-            statement.getPlans().recordCpuTime(statistics.getCpuNanos());
-        }
         PlanNode.TableWrite writeNode = attempt.getPlan().findWrite();
         WriteResult write = null;
         FailureCause failure = result.failure();
-        if (failure == null && writeNode != null) {
-            try {
+        try {
+            if (failure == null && splits == null && statement.usesWorkers()) {
+                statement.getPlans().recordCpuTime(statistics.getCpuNanos());
+            }
+            if (recordedRead != null) {
+                failure = recordedRead.finishAttempt(failure);
+            } else if (failure == null && writeNode != null) {
                 write = WriteResult.fromReports(
                         statement.getSpecification(),
                         writeNode.table(),
@@ -224,11 +235,11 @@ final class AttemptRunner implements Attempt.Listener {
                         handle.getReadSet().catalogVersion(),
                         result.reports());
                 failure = findConflict(write, result.reports());
-            } catch (RuntimeException | Error exception) {
-                // Until the RetryPolicy learns of the end, a cancellation would wait for this attempt for ever.
-                failure = new FailureCause.StatementError(SqlError.fromThrowable(exception));
-                TicketLog.logInternalError(grant.ticketId(), exception);
             }
+        } catch (RuntimeException | Error exception) {
+            // Until the RetryPolicy learns of the end, a cancellation would wait for this attempt for ever.
+            failure = new FailureCause.StatementError(SqlError.fromThrowable(exception));
+            TicketLog.logInternalError(grant.ticketId(), exception);
         }
         return new EndedAttempt(attempt, result.unconfirmedWorkers(), statistics, write, failure);
     }

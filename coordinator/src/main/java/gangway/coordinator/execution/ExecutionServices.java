@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TicketHandover;
 import gangway.coordinator.cluster.WorkerDirectory;
@@ -24,6 +25,7 @@ record ExecutionServices(
         TicketHandover ticketHandover,
         RetainedResults retainedResults,
         ResultTransfer resultTransfer,
+        ResultCache resultCache,
         QueryProfiles profiles,
         CpuTimeHistory cpuTimes,
         SpoolSpace spoolSpace,

@@ -45,6 +45,9 @@ final class PlannedStatement implements ReplanPolicy.Planner {
     /** Null for local work, and while the statement is not analyzed. */
     private @Nullable PlanSelector plans;
 
+    /** Null unless the current analysis uses the result cache. */
+    private @Nullable CachedRead cachedRead;
+
     /** {@code onPlanned} gets the tables of each plan that is made for a demand. */
     PlannedStatement(
             ExecutionServices services,
@@ -67,6 +70,11 @@ final class PlannedStatement implements ReplanPolicy.Planner {
 
     boolean usesWorkers() {
         return plans != null;
+    }
+
+    @Nullable
+    CachedRead findCachedRead() {
+        return cachedRead;
     }
 
     /** Requires {@link #usesWorkers}. */
@@ -187,6 +195,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
         plans = newSpecification.work() instanceof QuerySpecification.DistributedWork work
                 ? new PlanSelector(work, newSpecification.request(), services)
                 : null;
+        cachedRead = CachedRead.tryStart(services, newSpecification);
     }
 
     private Demand planSpecification(PlanConstraints constraints) {

@@ -13,6 +13,7 @@ import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cache.CachedResult;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.result.ResultSpool;
 import gangway.coordinator.result.RetainedResults;
@@ -50,6 +51,7 @@ final class QueryExecution {
 
     private @Nullable Future<?> timeout;
     private @Nullable JoinedTicket joinedTicket;
+    private long grantEpochId;
 
     QueryExecution(
             ExecutionServices services,
@@ -141,7 +143,8 @@ final class QueryExecution {
         }
     }
 
-    void onGranted(Grant grant, Catalog committedCatalog) {
+    void onGranted(Grant grant, Catalog committedCatalog, long epochId) {
+        grantEpochId = epochId;
         ticket.onGranted();
         retries.onGranted(grant);
         attempts.onGranted();
@@ -218,7 +221,7 @@ final class QueryExecution {
                     if (updateDeletedTable(grant)) {
                         Demand demand = statement.getPlans().getDemand(replans.getConstraints());
                         releaseUnusedGrant(grant, retries.returnUnusedGrant(demand));
-                    } else {
+                    } else if (!tryPublishCachedResult(grant, committedCatalog, run)) {
                         attempts.startAttempt(grant, run, replans);
                     }
                 }
@@ -256,7 +259,21 @@ final class QueryExecution {
         // A schema change has no files. Its changes are those of the statement's transaction.
         WriteResult write =
                 specification.request().isWrite() ? new WriteResult(0, List.of(), List.of(grant.grantIndex())) : null;
-        publishSuccess(grant, List.of(), spool, null, write);
+        publishSuccess(grant, List.of(), spool, null, write, /* isCacheHit= */ false);
+    }
+
+    private boolean tryPublishCachedResult(Grant grant, Catalog committedCatalog, PlannedStatement.RunPlan run) {
+        CachedRead read = statement.findCachedRead();
+        CachedResult result = read == null ? null : read.findResult(committedCatalog, grantEpochId);
+        if (result == null) {
+            return false;
+        }
+        handle.setReadSet(new ReadSet(run.baseVersion(), run.plan().tables()));
+        ResultSpool spool = statement.getSpecification().createSpool(services.spoolSpace(), grant.hasSpacePriority());
+        // The cache holds the same pages, so those that can't be spilled need no further memory.
+        var _ = spool.appendPages(result.pages(), result.rowCount());
+        publishSuccess(grant, List.of(), spool, null, null, /* isCacheHit= */ true);
+        return true;
     }
 
     private void onAttemptEnded(AttemptRunner.EndedAttempt ended) {
@@ -270,7 +287,8 @@ final class QueryExecution {
         switch (action) {
             case RetryPolicy.Succeed() -> {
                 TicketLog.logStages(grant, ended.statistics());
-                publishSuccess(grant, unconfirmedWorkers, spool, ended.statistics(), ended.write());
+                publishSuccess(
+                        grant, unconfirmedWorkers, spool, ended.statistics(), ended.write(), /* isCacheHit= */ false);
             }
             case RetryPolicy.Fail(SqlError error) ->
                 releaseGrant(grant, unconfirmedWorkers, ended.statistics(), new Outcome.Failed(error));
@@ -295,16 +313,20 @@ final class QueryExecution {
                 grant, cause, attempt.getCatalog(), PlannedStatement.getWrittenTableId(attempt.getPlan()));
     }
 
-    /** Ends every statement that succeeds under its own grant. {@code statistics} is null for local work. */
+    /** Ends every statement that succeeds under its own grant. {@code statistics} is null if no worker ran it. */
     private void publishSuccess(
             Grant grant,
             List<Integer> unconfirmedWorkers,
             ResultSpool spool,
             @Nullable QueryStatistics statistics,
-            @Nullable WriteResult write) {
+            @Nullable WriteResult write,
+            boolean isCacheHit) {
         retainResult(grant.ticketId(), grant.attempt(), spool);
         releaseGrant(
-                grant, unconfirmedWorkers, statistics, new Outcome.Succeeded(write == null ? null : write.rowCount()));
+                grant,
+                unconfirmedWorkers,
+                statistics,
+                new Outcome.Succeeded(write == null ? null : write.rowCount(), isCacheHit));
         handle.publishSuccess(
                 spool, statistics, write == null ? null : owner.acceptWrite(statement.getSpecification(), write));
         endQuery(null);

@@ -20,6 +20,7 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
@@ -74,7 +75,7 @@ public final class QueryService implements AutoCloseable {
     private volatile @Nullable DetachedAnalyzer detachedAnalyzer;
 
     /** Registers the message handlers with {@code endpoint}, which the caller starts afterwards. */
-    public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
+    public QueryService(NodeConfig config, RpcEndpoint endpoint, ResultCache.Options cacheOptions) throws IOException {
         SpoolSpace spoolSpace = SpoolSpace.create(
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
@@ -91,6 +92,7 @@ public final class QueryService implements AutoCloseable {
                 new TicketHandover(endpoint, controlPlane, workers),
                 retainedResults,
                 new ResultTransfer(endpoint, controlPlane, retainedResults, spoolSpace, config.credentials() == null),
+                new ResultCache(cacheOptions, endpoint, controlPlane),
                 profiles,
                 new CpuTimeHistory(),
                 spoolSpace,
@@ -104,6 +106,7 @@ public final class QueryService implements AutoCloseable {
 
         eraser = new TextEraser(endpoint);
         eraser.addListener(erasure -> retainedResults.eraseResults(erasure::includesTicket));
+        eraser.addListener(_ -> services.resultCache().removeAllResults());
         eraser.addListener(erasure -> profiles.eraseProfiles(erasure::includesTicket));
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
@@ -138,6 +141,7 @@ public final class QueryService implements AutoCloseable {
             services.workers().onTick();
             attempts.values().forEach(Attempt::onTick);
             services.retainedResults().dropExpiredResults();
+            services.resultCache().runMaintenance();
             services.spoolSpace().updateDiskQuota();
             services.cpuTimes().removeDroppedTeams(services.controlPlane().getCatalog());
         });
@@ -157,6 +161,10 @@ public final class QueryService implements AutoCloseable {
 
     public CpuTimeHistory getCpuTimes() {
         return services.cpuTimes();
+    }
+
+    public ResultCache getResultCache() {
+        return services.resultCache();
     }
 
     public QueryProfiles getProfiles() {
@@ -302,8 +310,10 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.TicketJoined(long queryId, long ticketId) ->
                 routeToQuery(queryId, query -> query.onJoined(ticketId));
             case CoordinatorEffect.PlanRequired(long queryId) -> routeToQuery(queryId, QueryExecution::onPlanRequired);
-            case CoordinatorEffect.TicketGranted(long queryId, Grant grant, Catalog catalog) ->
-                routeToQuery(queryId, query -> query.onGranted(grant, catalog));
+            case CoordinatorEffect.TicketGranted(long queryId, Grant grant, Catalog catalog) -> {
+                long epochId = services.controlPlane().getEpochId();
+                routeToQuery(queryId, query -> query.onGranted(grant, catalog, epochId));
+            }
             case CoordinatorEffect.QueryEnded(long queryId, SqlError error) ->
                 routeToQuery(queryId, query -> query.onTicketEnded(error));
             case CoordinatorEffect.TicketAdopted adopted ->

@@ -55,6 +55,7 @@ public record QuerySpecification(
     private static final int HEAP_BYTES_PER_STATEMENT = 8 << 10;
 
     public static final String SPLIT_READS_SETTING = "gangway.split_reads";
+    public static final String RESULT_CACHE_SETTING = "gangway.result_cache";
 
     public QuerySpecification(
             QueryRequest request,
@@ -282,6 +283,10 @@ public record QuerySpecification(
                 ? ResultSpool.createRetainable(
                         space, new ResultSource(Identity.fromRequest(request), readRelations), hasPriority)
                 : ResultSpool.createExclusive(space, request.team(), hasPriority);
+    }
+
+    boolean allowsResultCache() {
+        return !"off".equals(request.settings().get(RESULT_CACHE_SETTING));
     }
 
     boolean startsWithSplits() {

@@ -59,6 +59,11 @@ public final class PrometheusScrape {
                 "Memory and disk space of results",
                 Tags.empty(),
                 queries.getSpooledBytes());
+        addGauge(
+                "coordinator.result.cache.bytes",
+                "Memory of cached results",
+                Tags.empty(),
+                queries.getResultCache().getUsedBytes());
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);

@@ -135,7 +135,7 @@ public final class ExplainStatement {
             session.getTransaction().requireWritable(target.operation().name());
         }
         TicketClient tickets = queries.getTickets();
-        TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
+        TicketClient.SubmittedQuery submitted = tickets.submitMeasuredQuery(invocation);
         try (QueryHandle handle = submitted.handle()) {
             long rowCount = target == null
                     ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})

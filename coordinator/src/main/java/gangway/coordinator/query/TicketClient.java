@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
@@ -34,6 +35,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -69,13 +71,28 @@ final class TicketClient {
     }
 
     SubmittedQuery submitQuery(QueryInvocation invocation) {
+        return submitQuery(invocation, session.getSettings().getExecutionValues());
+    }
+
+    /** Submits a query that runs even if its result is cached, so that it has measurements. */
+    SubmittedQuery submitMeasuredQuery(QueryInvocation invocation) {
+        return submitQuery(
+                invocation,
+                ImmutableMap.<String, String>builder()
+                        .putAll(session.getSettings().getExecutionValues())
+                        .put(QuerySpecification.RESULT_CACHE_SETTING, "off")
+                        .buildKeepingLast());
+    }
+
+    private SubmittedQuery submitQuery(QueryInvocation invocation, Map<String, String> settingValues) {
         PreparedQuery prepared = invocation.query().prepared();
         QueryRequest request = createRequest(
                 invocation.view(),
                 invocation.query().sql(),
                 prepared.getParameterTypes(),
                 invocation.parameters(),
-                prepared.findWriteTarget() == null ? prepared : null);
+                prepared.findWriteTarget() == null ? prepared : null,
+                settingValues);
         if (request.estimateBytes() > MAX_REQUEST_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -134,7 +151,7 @@ final class TicketClient {
         view.requireOutsideSnapshot(table);
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
-                createRequest(view, sql, List.of(), List.of(), null),
+                createRequest(view, sql, List.of(), List.of(), null, settings.getExecutionValues()),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
                 List.of(),
@@ -201,7 +218,8 @@ final class TicketClient {
             String sql,
             List<DataType> types,
             List<@Nullable Object> values,
-            @Nullable PreparedQuery read) {
+            @Nullable PreparedQuery read,
+            Map<String, String> settingValues) {
         boolean isWrite = read == null;
         // An adopter would parse the literals with the settings and the time of this execution.
         SessionValues literalSession =
@@ -228,7 +246,7 @@ final class TicketClient {
                 isComplete ? sql : Ascii.truncate(sql, MAX_SQL_LENGTH, "..."),
                 isComplete ? types : List.of(),
                 isComplete ? values : List.of(),
-                session.getSettings().getExecutionValues(),
+                settingValues,
                 isWrite,
                 /* isDetached= */ false,
                 /* deletedTableId= */ 0,

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The result pages of one attempt, in arrival order. Producers never wait for its readers. Thread-safe. */
@@ -29,6 +30,7 @@ public final class ResultSpool implements AutoCloseable {
     private @Nullable SqlError failure;
 
     private volatile Consumer<SqlError> revocationListener = _ -> {};
+    private ObjLongConsumer<List<byte[]>> pageListener = (_, _) -> {};
 
     private ResultSpool(
             SpoolSpace space, String team, @Nullable ResultSource source, boolean hasPriority, boolean isShared) {
@@ -66,6 +68,11 @@ public final class ResultSpool implements AutoCloseable {
         revocationListener = listener;
     }
 
+    /** {@code listener} gets the arguments of each later {@link #appendPages}, in order. It must not block. */
+    public synchronized void setPageListener(ObjLongConsumer<List<byte[]>> listener) {
+        pageListener = listener;
+    }
+
     private void discardPages(SqlError error) {
         revocationListener.accept(error);
         synchronized (this) {
@@ -77,6 +84,7 @@ public final class ResultSpool implements AutoCloseable {
 
     /** Appends without blocking. The future completes when the pages are within the node's quotas. */
     public synchronized CompletableFuture<?> appendPages(List<byte[]> newPages, long newRowCount) {
+        pageListener.accept(newPages, newRowCount);
         if (failure != null) {
             return CompletableFuture.failedFuture(new SqlException(failure));
         }

@@ -3,6 +3,7 @@ package gangway.coordinator.session;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTables;
@@ -27,10 +28,14 @@ public record SessionStack(
         SessionManager sessions)
         implements AutoCloseable {
     /** Creates the parts and starts {@code endpoint}. Logins need no password if {@code clientCredentials} is null. */
-    public static SessionStack start(NodeConfig config, RpcEndpoint endpoint, @Nullable Credentials clientCredentials)
+    public static SessionStack start(
+            NodeConfig config,
+            RpcEndpoint endpoint,
+            @Nullable Credentials clientCredentials,
+            ResultCache.Options cacheOptions)
             throws IOException {
         Planner planner = new Planner();
-        QueryService queries = new QueryService(config, endpoint);
+        QueryService queries = new QueryService(config, endpoint, cacheOptions);
         SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
         Authenticator authenticator = new Authenticator(queries.getControlPlane(), clientCredentials);
         VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(

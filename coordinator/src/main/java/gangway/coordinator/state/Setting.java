@@ -33,11 +33,12 @@ public enum Setting {
     MAX_THREADS_PER_WORKER("gangway.max_threads_per_worker", "0"),
     PRIORITY(Priority.SETTING, "normal"),
     REQUEST_ID("gangway.request_id", ""),
+    RESULT_CACHE(QuerySpecification.RESULT_CACHE_SETTING, "on"),
+    SNAPSHOT("gangway.snapshot", ""),
     /**
      * Saves the work that the first failure would lose. It is off because splits repeat scans and builds; turn it on for reads
      * of many minutes. See journal/splits.md.
      */
-    SNAPSHOT("gangway.snapshot", ""),
     SPLIT_READS(QuerySpecification.SPLIT_READS_SETTING, "off"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
     IN_HOT_STANDBY("in_hot_standby", "off"),
@@ -159,6 +160,7 @@ public enum Setting {
             case CHECK_FUNCTION_BODIES,
                     DEFAULT_TRANSACTION_READ_ONLY,
                     JIT,
+                    RESULT_CACHE,
                     ROW_SECURITY,
                     SPLIT_READS,
                     SYNCHRONIZE_SEQSCANS,

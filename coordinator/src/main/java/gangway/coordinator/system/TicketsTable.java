@@ -86,7 +86,8 @@ public final class TicketsTable {
                         "expected_finish_at",
                         DataType.TIMESTAMPTZ,
                         ticket -> convertToTimestamp(ticket.computeExpectedFinishMillis(System.currentTimeMillis())))
-                .withColumn("progress", DataType.DOUBLE, ticket -> ticket.computeProgress(System.currentTimeMillis()));
+                .withColumn("progress", DataType.DOUBLE, ticket -> ticket.computeProgress(System.currentTimeMillis()))
+                .withColumn("cache_hit", DataType.BOOLEAN, Ticket::isCacheHit);
     }
 
     public static String formatState(TicketState state) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.User;
+import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.pgwire.InProcessClient;
 import gangway.coordinator.session.SessionStack;
@@ -95,7 +96,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         NodeConfig config = hostConfig.createWarmUpConfig("warm-up-coordinator", List.of(cluster.getAddress()));
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
-        SessionStack coordinator = SessionStack.start(config, endpoint, /* clientCredentials= */ null);
+        SessionStack coordinator =
+                SessionStack.start(config, endpoint, /* clientCredentials= */ null, ResultCache.Options.OFF);
         resources.register(coordinator::close);
         ControlPlane controlPlane = coordinator.queries().getControlPlane();
         for (TableDefinition table : tables) {

@@ -9,6 +9,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.query.RetryPolicy;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.cache.ResultCache;
 import gangway.node.NodeConfig;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
@@ -37,7 +38,7 @@ final class QueryExecutionTest {
         NodeConfig config =
                 NodeConfig.createLocal("coordinator", directory, List.of(NodeAddress.parse("127.0.0.1:1")), 0);
         try (RpcEndpoint endpoint = RpcEndpoint.bind(config);
-                QueryService service = new QueryService(config, endpoint)) {
+                QueryService service = new QueryService(config, endpoint, ResultCache.Options.OFF)) {
             ExecutionServices services = readField(service, "services", ExecutionServices.class);
             QuerySpecification specification = QuerySpecification.createPlaceholder(
                     QueryRequest.createSessionless("finance", "user", "", null, "MERGE", /* isDetached= */ true));

@@ -165,6 +165,19 @@ public final class FunctionRegistry {
         });
     }
 
+    /**
+     * Returns whether {@code expression} may read the statement's time, its session or the server, beyond the time zone and the text
+     * styles. A cast from text does, because the text may be {@code 'today'}.
+     */
+    public static boolean readsStatementState(Expression expression) {
+        return Expressions.containsNode(expression, node -> switch (node) {
+            case Call call -> FunctionCatalog.getDefinition(call.signature()).readsStatementState();
+            case Expression.Cast(Expression operand, DataType type, boolean _) ->
+                Casts.parsesDateTime(operand.type(), type);
+            default -> false;
+        });
+    }
+
     /** Returns whether {@code call} itself changes the state of a session or of the cluster. */
     public static boolean hasSideEffect(Call call) {
         return FunctionCatalog.getDefinition(call.signature()).hasSideEffect();

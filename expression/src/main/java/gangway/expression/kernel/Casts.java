@@ -42,11 +42,20 @@ public final class Casts {
     public static Volatility getVolatility(DataType source, DataType target) {
         TypeKind from = Objects.requireNonNullElse(source.elementType(), source).kind();
         TypeKind to = Objects.requireNonNullElse(target.elementType(), target).kind();
-        boolean parsesDateTime = from.getRepresentation() == Representation.TEXT
-                && (to == TypeKind.DATE || to == TypeKind.TIME || to == TypeKind.TIMESTAMP);
-        return parsesDateTime || (from == TypeKind.TIMESTAMPTZ) != (to == TypeKind.TIMESTAMPTZ)
+        return parsesDateTime(source, target) || (from == TypeKind.TIMESTAMPTZ) != (to == TypeKind.TIMESTAMPTZ)
                 ? Volatility.STABLE
                 : Volatility.IMMUTABLE;
+    }
+
+    /** Returns whether the cast parses text as a date or a time, or as an array of them. */
+    public static boolean parsesDateTime(DataType source, DataType target) {
+        TypeKind from = Objects.requireNonNullElse(source.elementType(), source).kind();
+        TypeKind to = Objects.requireNonNullElse(target.elementType(), target).kind();
+        return from.getRepresentation() == Representation.TEXT
+                && (to == TypeKind.DATE
+                        || to == TypeKind.TIME
+                        || to == TypeKind.TIMESTAMP
+                        || to == TypeKind.TIMESTAMPTZ);
     }
 
     public static UnaryOperator<Object> createConverter(

@@ -140,7 +140,8 @@ final class DateTimeFunctions {
                         row -> DateTimes.computeAge(
                                 DateTimes.getDate(SessionFunctions.getLocalTimestamp(row)) * MICROS_PER_DAY,
                                 TimeZones.convertToLocal(row.getLong(0), zone.apply(row))))
-                .setVolatility(Volatility.STABLE);
+                .setVolatility(Volatility.STABLE)
+                .setReadsStatementState();
         for (String parameters : List.of("T,T,T,T", "T,interval,T,T", "T,T,T,interval", "T,interval,T,interval")) {
             library.define(declare.apply("overlaps(" + parameters + ") bool"), DateTimeFunctions::testOverlap)
                     .setInfinityRule(DateTimeFunctions::testOverlap)

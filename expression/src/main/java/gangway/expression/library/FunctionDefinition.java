@@ -52,6 +52,7 @@ public final class FunctionDefinition {
     private boolean isStrict = true;
     private boolean returnsSet;
     private boolean readsCatalog;
+    private boolean readsStatementState;
     private boolean hasSideEffect;
 
     /** {@code function} is null if the function is unboxed, or if every call is rewritten to other functions. */
@@ -92,6 +93,10 @@ public final class FunctionDefinition {
 
     public boolean hasSideEffect() {
         return hasSideEffect;
+    }
+
+    public boolean readsStatementState() {
+        return readsStatementState;
     }
 
     public boolean readsCatalog() {
@@ -220,6 +225,13 @@ public final class FunctionDefinition {
 
     void setHasSideEffect() {
         hasSideEffect = true;
+    }
+
+    /** Declares that the result depends on the statement's time, its session or the server, so that it is not cached. */
+    @CanIgnoreReturnValue
+    FunctionDefinition setReadsStatementState() {
+        readsStatementState = true;
+        return this;
     }
 
     void setReadsCatalog() {

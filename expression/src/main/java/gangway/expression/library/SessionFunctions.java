@@ -124,6 +124,7 @@ final class SessionFunctions {
                         "format_type(oid,int4) text",
                         row -> row.getContext().callServerFunction("format_type", row.getValues()))
                 .setVolatility(Volatility.STABLE)
+                .setReadsStatementState()
                 .acceptNulls();
         COMMAND_FUNCTIONS.forEach(declaration ->
                 defineServerFunction(library, declaration, Volatility.VOLATILE).setHasSideEffect());
@@ -194,7 +195,7 @@ final class SessionFunctions {
     }
 
     private static void defineStable(FunctionLibrary library, String declaration, RowFunction function) {
-        library.define(declaration, function).setVolatility(Volatility.STABLE);
+        library.define(declaration, function).setVolatility(Volatility.STABLE).setReadsStatementState();
     }
 
     @CanIgnoreReturnValue
@@ -202,7 +203,8 @@ final class SessionFunctions {
             FunctionLibrary library, String declaration, Volatility volatility) {
         String name = FunctionSignature.parseDeclaration(declaration).name();
         return library.define(declaration, row -> row.getContext().callServerFunction(name, row.getValues()))
-                .setVolatility(volatility);
+                .setVolatility(volatility)
+                .setReadsStatementState();
     }
 
     private static long roundFraction(Row row, long timestamp) {

@@ -8,7 +8,6 @@ import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.WindowFunction;
 import gangway.expression.function.FunctionRegistry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -68,12 +67,7 @@ public enum Determinism {
 
     /** Classifies {@code node} without its inputs, and without the stage or stored result that it reads. */
     public static Determinism classifyOperator(PlanNode node) {
-        List<Expression> expressions = new ArrayList<>();
-        PlanNodes.mapExpressions(node, expression -> {
-            expressions.add(expression);
-            return expression;
-        });
-        return Comparators.max(classifyExpressions(expressions), classifyRowChoice(node));
+        return Comparators.max(classifyExpressions(PlanNodes.listExpressions(node)), classifyRowChoice(node));
     }
 
     /** The switch has no default, so that a new operator does not compile until it is classified. */

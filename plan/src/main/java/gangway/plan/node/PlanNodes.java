@@ -88,6 +88,16 @@ public final class PlanNodes {
         };
     }
 
+    /** Returns the scalar expressions of {@code node} itself. */
+    public static List<Expression> listExpressions(PlanNode node) {
+        List<Expression> expressions = new ArrayList<>();
+        mapExpressions(node, expression -> {
+            expressions.add(expression);
+            return expression;
+        });
+        return expressions;
+    }
+
     /** Applies {@code mapper} to each scalar expression of {@code parent} itself. It must keep their types. */
     public static PlanNode mapExpressions(PlanNode parent, UnaryOperator<Expression> mapper) {
         return switch (parent) {

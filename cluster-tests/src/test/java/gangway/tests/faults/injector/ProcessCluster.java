@@ -44,9 +44,17 @@ public final class ProcessCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(() -> nodes.forEach(NodeProcess::killProcess));
     private final Path directory;
     private final Shape shape;
+    private final String variable;
     private final ClusterEndpoints endpoints;
 
+    /** Defines a cluster without a result cache, for timings. */
     public ProcessCluster(Path directory, Shape shape) throws IOException {
+        this(directory, shape, "GANGWAY_RESULT_CACHE_SIZE=0");
+    }
+
+    /** {@code variable} is a {@code NAME=value} for the environment of every node. */
+    public ProcessCluster(Path directory, Shape shape, String variable) throws IOException {
+        this.variable = variable;
         this.directory = directory.toAbsolutePath();
         this.shape = shape;
         endpoints = new ClusterEndpoints(
@@ -139,6 +147,7 @@ public final class ProcessCluster implements AutoCloseable {
             int port = getPort(nodes.size());
             List<String> command = new ArrayList<>(List.of(
                     "env",
+                    variable,
                     "JAVA_HOME=" + System.getProperty("java.home"),
                     shape.installation().resolve("bin/run-node").toString(),
                     shape.installation().resolve("cli/target/lib").toString(),
