@@ -14,6 +14,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Make a wide grant cheap in the ledger](grant-rate.md)
 - [Share cores among drivers that outnumber them](driver-scheduling.md)
 - [Let a team's users take turns, with priorities](fair-order.md)
+- [Find the best p99 that an order can give the close](close-order.md)
+- [Correct the planner's estimates by each team's recent runs](learned-cpu-times.md)
+- [Forecast a ticket's start and finish](wait-forecasts.md)
 
 ## Managers and failures
 
@@ -29,6 +32,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Share one verdict on workers through the managers](worker-health.md)
 - [Split the classes that drive a query and a transaction](query-execution-split.md)
 - [Bound the pages in flight with an adaptive window](send-window.md)
+- [Lose less time to a lost host](machine-loss.md)
+- [Find a slow machine by a test, not by its queries](slow-machines.md)
+- [Place replicas in three racks, and pace their repair](racks.md)
 
 ## Storage, transactions and loading
 
@@ -45,6 +51,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Parse CSV on bytes, and read a user's file twice](csv-reading.md)
 - [Refuse a file that has two readings](loader-ambiguity.md)
 - [Load CSV and Parquet faster](load-speed.md)
+- [Change a table's layout online](layout-changes.md)
+- [Keep history as rows, and show a past table to the planner as an ordinary one](history.md)
 
 ## SQL and planning
 
@@ -64,6 +72,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Bind, lower, decorrelate](bound-tree.md)
 - [Verify every plan in production](plan-verifier.md)
 - [One definition of "can fail"](failure-risk.md)
+- [Spread hot keys over several shards](hot-keys.md)
 
 ## Operators and expressions
 
@@ -107,6 +116,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Choose JVM options for a cluster that warms up once](jvm-options.md)
 - [Compile the engine before the first close](warm-up.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)
+- [Where the time goes in the full close on 400 workers](where-the-time-goes.md)
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [Send fewer, larger messages, and choose replicas by backlog](wide-exchanges.md)
 - [Schedule by work, and count the plans that have not started](scheduling-by-work.md)

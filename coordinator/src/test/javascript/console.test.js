@@ -488,7 +488,7 @@ test("shows a stopped worker and its degraded replicas", async () => {
   process.kill(nodesByName["worker-1"].pid, "SIGSTOP");
   try {
     await page.getByRole("row", { name: "worker-1 dead" }).waitFor();
-    await page.getByRole("row", { name: "parcels degraded 8 8 0 1 100" }).waitFor();
+    await page.getByRole("row", { name: "parcels degraded 8 0 8 0 1 100" }).waitFor();
     await saveScreenshot(page, "nodes");
     await openRoute(page, "");
     await page.waitForFunction(() => {

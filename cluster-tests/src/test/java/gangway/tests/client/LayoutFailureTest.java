@@ -11,8 +11,6 @@ import org.junit.jupiter.api.Test;
 class LayoutFailureTest {
     private static final String CHECKSUM_SQL = "SELECT count(*), count(DISTINCT id), sum(amount) FROM ledger";
     private static final String STATE_SQL = "SELECT state, coordinator FROM gangway.layout_changes";
-    private static final String TICKETS_SQL =
-            "SELECT count(*) FROM gangway.tickets WHERE team = 'gangway_layout' AND state = '%s'";
 
     @Test
     void continuesAfterTheLossOfEachKindOfNodeAndLeavesNoFile() throws Exception {
@@ -25,7 +23,8 @@ class LayoutFailureTest {
                     "CREATE TABLE ledger AS SELECT n AS id, 1 AS amount, md5(n::text) FROM generate_series(1, 100000) n DISTRIBUTED BY (id)",
                     "ALTER TEAM gangway_layout PAUSE");
             CompletableFuture<String> lostChange = lostClient.startStatement("ALTER TABLE ledger SET (shards = 5)");
-            client.waitForRows(TICKETS_SQL.formatted("queued"), "1");
+            client.waitForRows(
+                    "SELECT count(*) FROM gangway.tickets WHERE team = 'gangway_layout' AND state = 'queued'", "1");
 
             writer.execute("UPDATE ledger SET amount = 2 WHERE id <= 1000");
             // The first round cannot finish before the team is paused again.
