@@ -106,6 +106,38 @@ class LayoutChangeTest extends ClientTestBase {
     }
 
     @Test
+    void failsIfItLosesTheColumnOfSpreadBy() throws Exception {
+        createTable("visits", 100);
+        CompletableFuture<String> change = startPausedChange("visits", "(shards = 3, spread_by = 'note')");
+
+        client.execute("ALTER TABLE visits DROP note", "ALTER TEAM gangway_layout RESUME");
+
+        assertThat(change.get()).isEqualTo("42703");
+    }
+
+    @Test
+    void makesAVacuumOfADeletedHotKeyWait() throws Exception {
+        client.execute(
+                "CREATE TABLE calls DISTRIBUTED BY (account) AS SELECT n AS id, -n AS trunk, 7 + n % 2 AS account FROM generate_series(1, 300000) n");
+        String keysSql = "SELECT key FROM gangway.hot_keys WHERE table_name = 'calls' ORDER BY 1";
+        client.waitForRows(keysSql, "7", "8");
+        client.execute("ALTER TABLE calls SET (spread_by = 'id')");
+        CompletableFuture<String> change = startPausedChange("calls", "(spread_by = 'trunk')");
+        client.execute("DELETE FROM calls WHERE account = 7");
+
+        try (SqlClient owner = connect(0, "admin")) {
+            CompletableFuture<String> vacuum = owner.startStatement("VACUUM calls");
+            client.waitForRows(
+                    "SELECT count(*) > 0 FROM gangway.tickets WHERE team = 'admin' AND state = 'succeeded' AND sql LIKE 'SELECT count(*), left(%calls%'",
+                    "t");
+            client.execute("ALTER TEAM gangway_layout RESUME");
+
+            assertThat(List.of(change.get(), vacuum.get())).containsOnly("00000");
+        }
+        client.assertRows(keysSql, "8");
+    }
+
+    @Test
     void finishesBesideWritersAndFailsNoneOfThem() throws Exception {
         createTable("stock", 50_000);
         AtomicBoolean isStopped = new AtomicBoolean();

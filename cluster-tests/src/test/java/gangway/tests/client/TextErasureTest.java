@@ -36,6 +36,27 @@ final class TextErasureTest {
     private static final String CACHED_STATEMENT_CLASS = "gangway.planner.CachedStatement";
 
     @Test
+    void removesAHotKeyOfAnEarlierLayout() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            cluster.executeSql(
+                    "CREATE TABLE visits DISTRIBUTED BY (name) AS SELECT n AS id, '%s' AS name FROM generate_series(1, 150000) n"
+                            .formatted(SECRET));
+            TestCluster.waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT key FROM gangway.hot_keys"))
+                    .containsExactly(SECRET));
+
+            cluster.executeSql(
+                    "ALTER TABLE visits SET DISTRIBUTED RANDOMLY",
+                    "DELETE FROM visits",
+                    "VACUUM visits",
+                    "ANALYZE visits",
+                    "ERASE TICKETS WHERE true");
+
+            TestCluster.waitUntilAsserted(
+                    () -> assertThat(listFilesWithSecret(cluster)).isEmpty());
+        }
+    }
+
+    @Test
     void removesAValueFromEveryFileAndKeepsRequestIds() throws Exception {
         try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 2, "--workers", 1)) {
             cluster.executeSql("CREATE TEAM sales", "GRANT CREATE ON SCHEMA public TO sales");

@@ -63,9 +63,18 @@ public record LayoutChange(
         return new LayoutChange(id, request, sourceShards, coordinator, runNumber, newProgress, null);
     }
 
+    /** Hot keys are row data, which a finished change must not keep beyond their erasure. */
     LayoutChange finishChange(long timeMillis, @Nullable SqlError error) {
+        CatalogChange.RequestLayoutChange summary = new CatalogChange.RequestLayoutChange(
+                request.tableId(),
+                request.source().withoutHotKeys(),
+                request.target().withoutHotKeys(),
+                request.reason(),
+                request.isAutomatic(),
+                request.coordinator(),
+                request.timeMillis());
         Progress last = new Progress(-1, error == null ? 1 : progress.fraction(), WritePause.NONE, 0, 0);
         return new LayoutChange(
-                id, request, sourceShards, coordinator, runNumber, last, new Outcome(timeMillis, error));
+                id, summary, sourceShards, coordinator, runNumber, last, new Outcome(timeMillis, error));
     }
 }

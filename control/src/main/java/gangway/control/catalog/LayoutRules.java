@@ -6,7 +6,9 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Decides which layout changes are allowed. */
@@ -39,7 +41,11 @@ public final class LayoutRules {
 
     /** Throws unless {@code table} can have the layout {@code target}. */
     public static void checkTarget(TableDefinition table, Distribution target) {
-        for (int columnId : target.listShardColumnIds()) {
+        List<Integer> columnIds = new ArrayList<>(target.listShardColumnIds());
+        if (target.spread().mode() == Spread.Mode.FIXED_COLUMN) {
+            columnIds.add(target.spread().columnId());
+        }
+        for (int columnId : columnIds) {
             if (table.getColumnIndex(columnId) < 0) {
                 throw new SqlException(
                         SqlState.UNDEFINED_COLUMN,

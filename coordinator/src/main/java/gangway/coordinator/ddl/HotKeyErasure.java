@@ -1,7 +1,6 @@
 package gangway.coordinator.ddl;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.LayoutChange;
 import gangway.control.catalog.Table;
@@ -11,14 +10,12 @@ import gangway.coordinator.layout.LayoutChanges;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.Distribution;
-import gangway.plan.catalog.TableDefinition;
 import gangway.planner.spread.KeyCounts;
 import gangway.planner.spread.SpreadPolicy;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /** The part of {@code VACUUM} that removes the hot keys which a table has lost from its layout, since keys are row data. */
 record HotKeyErasure(SessionState session, QueryRunner queries) {
@@ -27,45 +24,37 @@ record HotKeyErasure(SessionState session, QueryRunner queries) {
         Table table = catalog.tables().get(tableId);
         if (table == null
                 || !(table.definition().distribution() instanceof Distribution.Hashed layout)
-                || (layout.getHotKeys().isEmpty()
-                        && listKeysOfLatestChange(table).isEmpty())) {
+                || (layout.getHotKeys().isEmpty() && listPlannedKeys(table).isEmpty())) {
             return;
         }
         KeyCensus census = new KeyCensus(catalog, table.definition());
         KeyCounts counts = census.readRows(queries.queryRows(queries.analyzeMaintenance(census.createSql())));
-        Map<Long, Distribution> targetsByTableId = layout.getHotKeys().isEmpty()
-                ? Map.of()
-                : SpreadPolicy.planErasure(
-                        counts,
-                        List.copyOf(Collections2.transform(catalog.tables().values(), Table::definition)));
+        Map<Long, Distribution> targetsByTableId = new TreeMap<>();
+        if (!layout.getHotKeys().isEmpty()) {
+            targetsByTableId.putAll(SpreadPolicy.planErasure(
+                    counts, List.copyOf(Collections2.transform(catalog.tables().values(), Table::definition))));
+        }
+        // A change to the current layout replaces an automatic change that would add a deleted key.
+        if (!counts.descriptionsByKeyHash().keySet().containsAll(listPlannedKeys(table))) {
+            targetsByTableId.putIfAbsent(
+                    tableId, layout.withSpread(table.definition().getValidSpread()));
+        }
         targetsByTableId.forEach((id, target) -> changeLayout(catalog.getTable(id), target));
-
-        // The record of a table's latest change has the layout before it, and another change replaces that record.
-        Set<Long> changedIds = new HashSet<>(targetsByTableId.keySet());
-        if (!counts.descriptionsByKeyHash().keySet().containsAll(listKeysOfLatestChange(table))) {
-            changedIds.add(tableId);
-        }
-        for (long id : Sets.intersection(
-                changedIds, getControlPlane().getCatalog().tables().keySet())) {
-            Table changed = getControlPlane().getCatalog().getTable(id);
-            TableDefinition definition = changed.definition();
-            if (definition.distribution() instanceof Distribution.Hashed hashed) {
-                changeLayout(changed, hashed.withSpread(definition.getValidSpread()));
-            }
-        }
     }
 
-    private static List<Long> listKeysOfLatestChange(Table table) {
-        LayoutChange change = table.layoutChange();
+    /** Returns the hashes of the keys that the target of the table's unfinished layout change describes. */
+    private static Set<Long> listPlannedKeys(Table table) {
+        LayoutChange change = table.findActiveLayoutChange();
         return change == null
-                ? List.of()
-                : Stream.of(change.request().source(), change.request().target())
-                        .flatMap(layout -> layout.spread().descriptionsByKeyHash().keySet().stream())
-                        .toList();
+                ? Set.of()
+                : change.request().target().spread().descriptionsByKeyHash().keySet();
     }
 
+    /** If the awaited change swaps the layout, the request conflicts, and the session repeats the statement. */
     private void changeLayout(Table table, Distribution target) {
-        new LayoutChanges(getControlPlane()).changeLayout(table, target, "VACUUM", session.getCancellation());
+        LayoutChanges changes = new LayoutChanges(getControlPlane());
+        changes.awaitManualChange(table.getId(), session.getCancellation());
+        changes.changeLayout(table, target, "VACUUM", session.getCancellation());
     }
 
     private ControlPlane getControlPlane() {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +91,19 @@ public record LayoutChanges(ControlPlane controlPlane) {
         }
     }
 
+    /** Returns once the table has no unfinished layout change that a statement has requested. */
+    public void awaitManualChange(long tableId, Cancellation cancellation) {
+        while (hasManualChange(controlPlane.getCatalog().tables().get(tableId))) {
+            cancellation.throwIfCanceled();
+            Blocking.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private static boolean hasManualChange(@Nullable Table table) {
+        LayoutChange change = table == null ? null : table.findActiveLayoutChange();
+        return change != null && !change.request().isAutomatic();
+    }
+
     private static LayoutChange requireChange(Catalog catalog, Table table) {
         Table current = catalog.tables().get(table.getId());
         if (current == null) {
@@ -103,7 +117,7 @@ public record LayoutChanges(ControlPlane controlPlane) {
 
     private static boolean hasSucceeded(LayoutChange latest, long changeId, Distribution target) {
         if (latest.id() != changeId) {
-            if (!latest.request().source().equals(target)) {
+            if (!latest.request().source().equals(latest.outcome() == null ? target : target.withoutHotKeys())) {
                 throw new SqlException(SqlState.OBJECT_IN_USE, "the layout change has failed, and another has started");
             }
             return true;

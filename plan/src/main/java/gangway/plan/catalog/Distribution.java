@@ -21,6 +21,10 @@ public sealed interface Distribution {
         return spread().hotKeys();
     }
 
+    default Distribution withoutHotKeys() {
+        return this instanceof Hashed hashed ? hashed.withSpread(spread().withoutHotKeys()) : this;
+    }
+
     /**
      * Returns the ids of the columns whose values determine the shard of a row, or no id if values do not. A write that
      * changes none of them keeps a row in its shard, and a unique key must include them all. The spread column among
