@@ -42,7 +42,16 @@ public record PlanIdentity(
         for (StageTemplate stage : stages) {
             if (stage
                     instanceof
-                    StageTemplate(PlanNode root, Partitioning output, var _, var _, var _, var _, var _, var _)) {
+                    StageTemplate(
+                            PlanNode root,
+                            Partitioning output,
+                            var _,
+                            var _,
+                            var _,
+                            var _,
+                            var _,
+                            var _,
+                            var _)) {
                 roots.add(root);
                 outputs.add(output);
             }
