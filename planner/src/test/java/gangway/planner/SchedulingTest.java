@@ -357,6 +357,19 @@ class SchedulingTest {
     }
 
     @Test
+    void opensFewShortStreamsOnIdleCluster() throws IOException {
+        DistributedPlan plan = FullClose.createCatalog(400, /* scale= */ 4, /* spreadsHotKeys= */ false)
+                .planQuery(
+                        planner,
+                        "SELECT lag(event_time) OVER (PARTITION BY consignment_id ORDER BY scan_id) FROM scan_events");
+
+        assertThat(plan.stages()).hasSize(2);
+        assertThat(plan.stages().getFirst().workers().length
+                        * plan.getRootStage().workers().length)
+                .isBetween(5000, 10_500);
+    }
+
+    @Test
     void mergesALargeTopNInATree() {
         DistributedPlan plan = createFacts(225, 2_000_000_000L)
                 .planQuery(planner, "SELECT *, id + 1, id + 2 FROM facts ORDER BY parent_id LIMIT 100000");

@@ -29,6 +29,9 @@ public final class Costs {
     /** The most shuffled bytes that a task should receive for each core. More would occupy its link for long, and may spill. */
     private static final double MAX_RECEIVED_BYTES_PER_CORE = 80 << 20;
 
+    /** A stage has more input streams only if they are long. The first queries of a burst are all planned for idle workers. */
+    private static final double MAX_SHORT_STREAM_COUNT = 10_000;
+
     /** The work of a task without rows or streams. See journal/task-cost.md. */
     private static final double EMPTY_TASK_WORK = 700_000;
 
@@ -244,6 +247,12 @@ public final class Costs {
         double affordableCount = estimateNetworkWork(byteCount) / (2 * STREAM_WORK * streamsPerTask);
         return (int) Math.max(
                 1, Math.min(Math.ceil(byteCount / (MAX_RECEIVED_BYTES_PER_CORE * coreCount)), affordableCount));
+    }
+
+    /** Returns the most tasks that should share {@code byteCount} shuffled bytes and {@code work}, however idle the workers are. */
+    public static int chooseMaxTaskCount(double byteCount, double work, int streamsPerTask) {
+        double streamCount = Math.max(MAX_SHORT_STREAM_COUNT, estimateNetworkWork(byteCount) / (4 * STREAM_WORK));
+        return (int) Math.ceil(Math.max(streamCount / streamsPerTask, work / MAX_COMBINED_WORK));
     }
 
     /** Returns the thread count that minimizes {@code taskWork / threadCount + THREAD_WORK * threadCount}. */

@@ -331,6 +331,10 @@ final class WorkerAssigner {
         if (streamsPerTask == 0) {
             return taskCount;
         }
+        // In a larger cluster, short streams are forwarded.
+        if (grid.getWorkerCount() <= Costs.MAX_FULL_MESH_WORKER_COUNT) {
+            taskCount = Math.min(taskCount, Costs.chooseMaxTaskCount(shuffledBytes, stage.work, streamsPerTask));
+        }
         return (int) Math.min(
                 Math.max(taskCount, Costs.chooseMinTaskCount(shuffledBytes, streamsPerTask, coreCount)),
                 MAX_TASKS_PER_KEY * keyCount);
