@@ -11,8 +11,11 @@ import java.util.function.IntPredicate;
  * would add to it. Not thread-safe. See journal/worker-health.md.
  */
 final class FalseAlarms {
-    /** A worker that is reachable again within this time would have been worth the wait. */
-    private static final long MAX_ALARM_MILLIS = 3_000;
+    /** Congestion silences a live worker for up to this long. */
+    private static final long MAX_ALARM_MILLIS = 10_000;
+
+    /** For this long after an outage, short verdicts on its worker are no false alarms. */
+    private static final long RECOVERY_MILLIS = 20_000;
 
     private static final long DELAY_STEP_MILLIS = 2_000;
     private static final long MAX_DELAY_MILLIS = 8_000;
@@ -27,7 +30,7 @@ final class FalseAlarms {
     private long peakAtMillis;
 
     void updateVerdict(Set<Integer> unreachableWorkers, IntPredicate isAlive, long nowMillis) {
-        outageMillisByWorker.values().removeIf(outageMillis -> nowMillis - outageMillis > HISTORY_MILLIS);
+        outageMillisByWorker.values().removeIf(outageMillis -> nowMillis - outageMillis > RECOVERY_MILLIS);
         verdictMillisByWorker.forEach((workerIndex, verdictMillis) -> {
             if (!isAlive.test(workerIndex) || nowMillis - verdictMillis >= MAX_ALARM_MILLIS) {
                 outageMillisByWorker.put(workerIndex, nowMillis);

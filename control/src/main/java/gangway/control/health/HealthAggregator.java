@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -37,13 +38,21 @@ public final class HealthAggregator {
     /** Packet loss silences a few links of many workers for a second or two. An outage silences many links of one. */
     private static final int MAX_REQUIRED_LINK_COUNT = 12;
 
+    /** A host counts as silent if one host in this many reports all of its workers, or the following number of hosts. */
+    private static final int HOSTS_PER_REPORTING_HOST = 8;
+
+    private static final int MAX_REPORTING_HOST_COUNT = 6;
     private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
     private static final int WORKERS_PER_AVOIDED_WORKER = 8;
 
     /** {@code reporter} is a worker index, or a negative number that stands for one coordinator. */
-    private record BrokenLink(int reporter, int workerIndex, long durationMillis) {}
+    private record BrokenLink(int reporter, int workerIndex, long durationMillis) {
+        BrokenLink subtractDelay(long delayMillis) {
+            return new BrokenLink(reporter, workerIndex, durationMillis - delayMillis);
+        }
+    }
 
     /** A node's latest report, and since when its reports have named each unreachable worker. */
     private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
@@ -82,13 +91,18 @@ public final class HealthAggregator {
         evidenceByReporter.values().removeIf(evidence -> nowMillis - evidence.receivedAtMillis() > RETENTION_MILLIS);
         if (evidenceByReporter.isEmpty()) {
             unreachableWorkers = Set.of();
+            falseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
+            hostFalseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
             return new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), degradedWorkers);
         }
         int maxCount = getMaxAvoidedCount(workers.size());
         int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
-        Set<Integer> silentHostWorkers = findSilentHostWorkers(workers, getRequiredWeight(workers));
+        Set<Integer> silentHostWorkers = findSilentHostWorkers(workers, 1);
         Set<Integer> cover = coverBrokenLinks(
-                listBrokenLinks(isAlive, silentHostWorkers, nowMillis), workers, Math.max(maxCount, maxRackCount));
+                listBrokenLinks(isAlive, nowMillis),
+                workers,
+                Math.max(maxCount, maxRackCount),
+                index -> (silentHostWorkers.contains(index) ? hostFalseAlarms : falseAlarms).getDelayMillis(nowMillis));
         boolean isRackFailure = cover.size() <= maxRackCount
                 && FailureDomains.countRacks(Iterables.transform(cover, workers::get), 2) == 1;
         // One more congested link must not return a host whose links are down to the plans.
@@ -104,10 +118,7 @@ public final class HealthAggregator {
         Set<Integer> slowWorkers = Set.copyOf(Sets.filter(
                 slowReports.elementSet(),
                 index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
-        Set<Integer> wholeHosts = extendToHosts(
-                unreachableWorkers,
-                findSilentHostWorkers(workers, Math.ceilDiv(getRequiredWeight(workers), 3)),
-                workers);
+        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, findSilentHostWorkers(workers, 3), workers);
         return new ClusterHealth(
                 wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
                 findReporters(HealthReport::isStopping),
@@ -121,12 +132,28 @@ public final class HealthAggregator {
                 .keySet());
     }
 
-    private Set<Integer> findSilentHostWorkers(List<Worker> workers, int minLinkCount) {
-        Multiset<Integer> targets = HashMultiset.create();
-        evidenceByReporter
-                .values()
-                .forEach(evidence -> targets.addAll(evidence.brokenSinceMillis().keySet()));
-        return selectWholeHosts(index -> targets.count(index) >= minLinkCount, workers);
+    /** A starved host hears no peer, so it would report any other. {@code divisor} lowers the required evidence. */
+    private Set<Integer> findSilentHostWorkers(List<Worker> workers, int divisor) {
+        long hostCount = workers.stream()
+                .map(worker -> worker.identity().host())
+                .distinct()
+                .count();
+        int minHostCount =
+                Math.ceilDiv(Math.clamp(hostCount / HOSTS_PER_REPORTING_HOST, 2, MAX_REPORTING_HOST_COUNT), divisor);
+        int minLinkCount = Math.ceilDiv(getRequiredWeight(workers), divisor);
+        ListMultimap<Integer, String> reportingHostsByTarget = ArrayListMultimap.create();
+        evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
+                .keySet()
+                .forEach(target -> reportingHostsByTarget.put(target, getHost(reporter, workers))));
+        return selectWholeHosts(
+                index -> reportingHostsByTarget.get(index).size() >= minLinkCount
+                        && Set.copyOf(reportingHostsByTarget.get(index)).size() >= minHostCount,
+                workers);
+    }
+
+    /** All coordinators count as one host. */
+    private static String getHost(int node, List<Worker> workers) {
+        return node < 0 ? "" : workers.get(node).identity().host();
     }
 
     /** Returns the live workers of each host that has several, all of which satisfy {@code predicate}. */
@@ -147,21 +174,23 @@ public final class HealthAggregator {
         return Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
     }
 
-    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, Set<Integer> silentHostWorkers, long nowMillis) {
+    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, long nowMillis) {
         Set<BrokenLink> links = new HashSet<>();
         evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
                 .forEach((workerIndex, sinceMillis) -> {
-                    FalseAlarms alarms = silentHostWorkers.contains(workerIndex) ? hostFalseAlarms : falseAlarms;
-                    long cutoffMillis = nowMillis - alarms.getDelayMillis(nowMillis);
-                    if (isAlive.test(workerIndex) && sinceMillis <= cutoffMillis) {
-                        links.add(new BrokenLink(reporter, workerIndex, cutoffMillis - sinceMillis));
+                    if (isAlive.test(workerIndex)) {
+                        links.add(new BrokenLink(reporter, workerIndex, nowMillis - sinceMillis));
                     }
                 }));
         return links;
     }
 
-    /** Stops at one worker more than {@code maxCount}. A coordinator in the cover is not returned. */
-    private static Set<Integer> coverBrokenLinks(Set<BrokenLink> links, List<Worker> workers, int maxCount) {
+    /**
+     * Stops at one worker more than {@code maxCount}. A coordinator in the cover is not returned, nor is a worker whose links are
+     * younger than its delay. They still explain those links, which would otherwise blame their other ends.
+     */
+    private static Set<Integer> coverBrokenLinks(
+            Set<BrokenLink> links, List<Worker> workers, int maxCount, IntToLongFunction delayMillisByWorker) {
         int requiredWeight = getRequiredWeight(workers);
         ListMultimap<Integer, BrokenLink> linksByNode = ArrayListMultimap.create();
         Multiset<Integer> weights = HashMultiset.create();
@@ -176,8 +205,7 @@ public final class HealthAggregator {
         // Ties go to the same host each time, so that a cut between two hosts blames only one.
         Comparator<Integer> order = Comparator.<Integer>comparingInt(weights::count)
                 .thenComparingInt(targets::count)
-                .thenComparing(
-                        node -> node < 0 ? "" : workers.get(node).identity().host())
+                .thenComparing(node -> getHost(node, workers))
                 .thenComparingInt(node -> node);
         Set<Integer> cover = new TreeSet<>();
         while (!weights.isEmpty() && cover.size() <= maxCount) {
@@ -185,13 +213,18 @@ public final class HealthAggregator {
             if (weights.count(node) < requiredWeight) {
                 break;
             }
+            long delayMillis = node < 0 ? 0 : delayMillisByWorker.applyAsLong(node);
+            int delayedWeight = 0;
             for (BrokenLink link : linksByNode.get(node)) {
                 if (links.remove(link)) {
+                    if (link.durationMillis() >= delayMillis) {
+                        delayedWeight += getWeight(link.subtractDelay(delayMillis), node, requiredWeight);
+                    }
                     List.of(link.reporter(), link.workerIndex())
                             .forEach(end -> weights.remove(end, getWeight(link, end, requiredWeight)));
                 }
             }
-            if (node >= 0) {
+            if (node >= 0 && delayedWeight >= requiredWeight) {
                 cover.add(node);
             }
         }

@@ -127,7 +127,7 @@ public final class LinkTracker {
 
     /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
     public Set<Integer> findBrokenLinks(Duration minTimeout) {
-        long minTicks = Math.min(MAX_TIMEOUT_TICKS, SilenceDetector.countTicks(minTimeout));
+        long minTicks = SilenceDetector.countTicks(minTimeout);
         return Set.copyOf(Maps.filterValues(
                         linksByWorker,
                         link -> link.unansweredTicks

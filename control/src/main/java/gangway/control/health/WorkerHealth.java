@@ -5,6 +5,7 @@ import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
 import gangway.control.protocol.Timeouts;
+import gangway.control.query.DiscardBudget;
 import gangway.control.query.FailureCause;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class WorkerHealth {
     private final StragglerDetector stragglerDetector = new StragglerDetector();
     private final SlowStart slowStart = new SlowStart();
     private final WorkerDelays delays = new WorkerDelays();
+    private final DiscardBudget discardBudget = new DiscardBudget();
     private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
     private volatile Set<Integer> brokenLinks = Set.of();
     private volatile Set<Integer> slowWorkers = Set.of();
@@ -87,6 +89,10 @@ public final class WorkerHealth {
     /** Sets the links that have been broken for so long that this coordinator needs no verdict on them. */
     public void setBrokenLinks(Set<Integer> workerIndexes) {
         brokenLinks = workerIndexes;
+    }
+
+    public DiscardBudget getDiscardBudget() {
+        return discardBudget;
     }
 
     public Set<Integer> getUnreachableWorkers() {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -135,10 +136,16 @@ public final class AttemptTracker {
                 silenceDetector.getLinkTimeout(), LINK_TIMEOUT_PER_ATTEMPT.multipliedBy(grant.attempt() - 1L));
     }
 
-    /** Fails a repeatable attempt before its timeout, because it waits on a broken link of {@code unreachableWorker}. */
-    public void onLinkBroken(int unreachableWorker) {
+    /**
+     * Fails a repeatable attempt before its timeout, because it waits on a broken link of {@code unreachableWorker}.
+     *
+     * @param tryDiscard charges the attempt to the {@link DiscardBudget}
+     */
+    public void onLinkBroken(int unreachableWorker, BooleanSupplier tryDiscard) {
         // A link may have been broken since before this attempt, which must not fail faster than the timeout either.
-        if (!isOutcomeKnown() && silenceDetector.getAge().compareTo(getLinkTimeout()) >= 0) {
+        if (!isOutcomeKnown()
+                && silenceDetector.getAge().compareTo(getLinkTimeout()) >= 0
+                && tryDiscard.getAsBoolean()) {
             fail(new FailureCause.NodeLoss(
                     "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(unreachableWorker)),
                     List.of()));
@@ -146,8 +153,11 @@ public final class AttemptTracker {
     }
 
     /** Fails a repeatable attempt that waits for {@code degradedWorker}, unless the ticket has had several grants. */
-    public void onDelayed(int degradedWorker) {
-        if (!isOutcomeKnown() && pendingWorkers.contains(degradedWorker) && grant.attempt() <= MAX_DELAYED_ATTEMPT) {
+    public void onDelayed(int degradedWorker, BooleanSupplier tryDiscard) {
+        if (!isOutcomeKnown()
+                && pendingWorkers.contains(degradedWorker)
+                && grant.attempt() <= MAX_DELAYED_ATTEMPT
+                && tryDiscard.getAsBoolean()) {
             fail(new FailureCause.NodeLoss(
                     "worker \"%s\" is slow".formatted(workerNames.apply(degradedWorker)), List.of()));
         }

@@ -20,6 +20,10 @@ public final class SilenceDetector {
     private static final int KEEP_ALIVE_TICKS = 3;
     private static final int MAX_KEEP_ALIVE_FACTOR = 8;
     private static final int AGE_PER_LINK_TIMEOUT = 8;
+
+    /** Beyond this age, half of a grant's time adds to its link timeout. A lost worker's death verdict ends the wait anyway. */
+    private static final long OLD_GRANT_MILLIS = 4_000;
+
     private static final int NODES_PER_TIMEOUT = 5;
     private static final int MAX_TIMEOUT_FACTOR = 10;
     public static final Duration MAX_TIMEOUT = TIMEOUT.multipliedBy(MAX_TIMEOUT_FACTOR);
@@ -56,7 +60,8 @@ public final class SilenceDetector {
 
     /** Returns for how long the grant waits on a broken link. It grows with the work that a repetition would lose. */
     public Duration getLinkTimeout() {
-        return Duration.ofMillis(getAge().toMillis() / AGE_PER_LINK_TIMEOUT);
+        long ageMillis = getAge().toMillis();
+        return Duration.ofMillis(Math.max(ageMillis / AGE_PER_LINK_TIMEOUT, (ageMillis - OLD_GRANT_MILLIS) / 2));
     }
 
     public synchronized Duration getAge() {

@@ -8,21 +8,17 @@ import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.ManagerMessage.HealthReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class HealthAggregatorTest {
     /** Eight hosts with four workers each. */
-    private final List<Worker> workers = IntStream.range(0, 32)
-            .mapToObj(index -> new Worker(
-                    index,
-                    new WorkerIdentity("worker-" + index, 1, "address-" + index, "host-" + index / 4, 256, 1),
-                    1,
-                    true,
-                    Worker.Membership.ACTIVE))
-            .toList();
+    private List<Worker> workers = createWorkers(32, 4);
 
     private final HealthAggregator aggregator = new HealthAggregator();
 
@@ -118,10 +114,7 @@ final class HealthAggregatorTest {
 
     @Test
     void delaysTheVerdictOnAHostOnlyAfterAFalseAlarmOnAHost() {
-        reportFromPeers(0, 0);
-        assertThat(findUnreachableWorkers(0)).containsExactly(0);
-        reportFromPeers(500);
-        assertThat(findUnreachableWorkers(500)).isEmpty();
+        causeFalseAlarmOnOneWorker();
 
         reportFromPeers(600, 4, 5, 6, 7);
         assertThat(findUnreachableWorkers(600)).containsExactlyInAnyOrder(4, 5, 6, 7);
@@ -145,6 +138,69 @@ final class HealthAggregatorTest {
                         .computeHealth(assignRacks(index -> index / 8), Set.of(), 0)
                         .unreachableWorkers())
                 .containsExactlyInAnyOrder(silentWorkers);
+    }
+
+    @Test
+    void blamesTwoStarvedHostsInsteadOfAHostThatBothReport() {
+        workers = createWorkers(400, 8);
+        causeFalseAlarmOnOneWorker();
+        Random random = new Random(1);
+        for (int reporter = 0; reporter < 16; reporter++) {
+            IntStream peers = IntStream.concat(IntStream.range(80, 88), random.ints(100, 16, 400));
+            reportLinks(1000, reporter, peers.distinct().boxed().toArray(Integer[]::new));
+        }
+
+        assertThat(findUnreachableWorkers(1000)).isEmpty();
+        assertThat(findUnreachableWorkers(3000))
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 16).boxed().toList());
+    }
+
+    @Test
+    void delaysTheVerdictOnAHostUnlessManyHostsReportIt() {
+        workers = createWorkers(400, 8);
+        causeFalseAlarmOnOneWorker();
+        Integer[] silentWorkers = IntStream.range(80, 88).boxed().toArray(Integer[]::new);
+
+        IntStream.range(0, 16).forEach(reporter -> reportLinks(1000, reporter, silentWorkers));
+        assertThat(findUnreachableWorkers(1000)).isEmpty();
+
+        IntStream.range(16, 48).forEach(reporter -> reportLinks(1000, reporter, silentWorkers));
+        assertThat(findUnreachableWorkers(1000)).containsExactlyInAnyOrder(silentWorkers);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, true", "15000, false"})
+    void treatsAVerdictOfSecondsOnALiveWorkerAsAFalseAlarm(long durationMillis, boolean isNextVerdictDelayed) {
+        for (long nowMillis = 0; nowMillis < durationMillis; nowMillis += 1000) {
+            reportFromPeers(nowMillis, 0);
+            assertThat(findUnreachableWorkers(nowMillis)).containsExactly(0);
+        }
+        reportFromPeers(durationMillis);
+        assertThat(findUnreachableWorkers(durationMillis)).isEmpty();
+
+        reportFromPeers(durationMillis, 5);
+
+        assertThat(findUnreachableWorkers(durationMillis).isEmpty()).isEqualTo(isNextVerdictDelayed);
+    }
+
+    private static List<Worker> createWorkers(int workerCount, int workersPerHost) {
+        return IntStream.range(0, workerCount)
+                .mapToObj(index -> new Worker(
+                        index,
+                        new WorkerIdentity(
+                                "worker-" + index, 1, "address-" + index, "host-" + index / workersPerHost, 256, 1),
+                        1,
+                        true,
+                        Worker.Membership.ACTIVE))
+                .toList();
+    }
+
+    private void causeFalseAlarmOnOneWorker() {
+        reportFromPeers(0, 0);
+        assertThat(findUnreachableWorkers(0)).containsExactly(0);
+        reportFromPeers(500);
+        assertThat(findUnreachableWorkers(500)).isEmpty();
     }
 
     private List<Worker> assignRacks(IntUnaryOperator rackByWorker) {

@@ -44,11 +44,10 @@ final class LinkTrackerTest implements LinkTracker.Network {
     }
 
     @Test
-    void limitsTheTimeoutThatAnOldAttemptAsksFor() {
+    void waitsForTheTimeoutThatAnOldAttemptAsksFor() {
         runTraffic();
 
-        assertThat(countTicksUntilBroken(Duration.ofHours(1)))
-                .isEqualTo(LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.MAX_TIMEOUT_TICKS);
+        assertThat(countTicksUntilBroken(Duration.ofSeconds(13))).isEqualTo(LinkTracker.SILENT_TICKS_BEFORE_PROBE + 65);
     }
 
     @Test

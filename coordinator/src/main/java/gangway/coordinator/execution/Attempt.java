@@ -2,9 +2,11 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
+import gangway.control.health.LinkTracker;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.AttemptTracker;
 import gangway.control.query.FailureCause;
@@ -230,7 +232,7 @@ final class Attempt {
         if (isRepeatable()
                 && services.workers().getHealth().getDegradedWorkers().contains(workerIndex)
                 && !initiallyDegradedWorkers.contains(workerIndex)) {
-            tracker.onDelayed(workerIndex);
+            tracker.onDelayed(workerIndex, this::tryDiscard);
             performTransition();
         }
     }
@@ -260,7 +262,8 @@ final class Attempt {
         tracker.onTick();
         if (tracker.getFailure() != null) {
             // Their confirmations can't arrive, so the release fences them without a wait.
-            tracker.onWorkersLost(brokenLinks::contains, "worker \"%s\" is unreachable");
+            Duration timeout = Comparators.min(tracker.getLinkTimeout(), LinkTracker.MAX_TIMEOUT);
+            tracker.onWorkersLost(workers.findBrokenLinks(timeout)::contains, "worker \"%s\" is unreachable");
         }
         performTransition();
     }
@@ -270,8 +273,12 @@ final class Attempt {
         if (isRepeatable()
                 && services.workers().getHealth().getUnreachableWorkers().contains(workerIndex)
                 && !initiallyUnreachableWorkers.contains(workerIndex)) {
-            tracker.onLinkBroken(workerIndex);
+            tracker.onLinkBroken(workerIndex, this::tryDiscard);
         }
+    }
+
+    private boolean tryDiscard() {
+        return services.workers().getHealth().getDiscardBudget().tryDiscard(startMillis, NodeTimer.readClockMillis());
     }
 
     private boolean isRepeatable() {
