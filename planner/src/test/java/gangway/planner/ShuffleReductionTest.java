@@ -105,6 +105,43 @@ class ShuffleReductionTest {
                 plan -> plan.stages().stream().anyMatch(stage -> stage.getOutput() instanceof Partitioning.ByShard));
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void dividesALargeWindowPartitionByRanges(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        Supplier<String> calls = () -> drawElement(
+                random,
+                "row_number() OVER rows_order",
+                "rank() OVER w",
+                "dense_rank() OVER w",
+                "percent_rank() OVER w",
+                "cume_dist() OVER w",
+                "ntile(%s) OVER rows_order".formatted(drawElement(random, "1", "7", "100", "5000", "NULL")),
+                "count(d) FILTER (WHERE b > 2) OVER w",
+                "sum(c) OVER w",
+                "sum(c * d) FILTER (WHERE d > 390) OVER w",
+                "sum(a) OVER (rows_order ROWS UNBOUNDED PRECEDING)",
+                "sum(d) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
+                "min(c) OVER w",
+                "max(d) OVER w",
+                "lag(d) OVER rows_order");
+
+        compareAnswers(
+                random,
+                seed % 3 == 0 ? 150 : 16,
+                () ->
+                        "SELECT id, %s, %s, %s FROM x WHERE %s WINDOW w AS (%5$s ORDER BY %6$s), rows_order AS (%5$s ORDER BY %6$s, id) ORDER BY id"
+                                .formatted(
+                                        calls.get(),
+                                        calls.get(),
+                                        calls.get(),
+                                        drawElement(
+                                                random, "true", "true", "true", "a <> 1", "id + 0 < 0", "id + 0 <= 0"),
+                                        drawElement(random, "", "", "PARTITION BY b", "PARTITION BY b, b > 2"),
+                                        drawOrder(random)),
+                plan -> plan.stages().stream().filter(Stage::isMaterialized).count() >= 2);
+    }
+
     @ParameterizedTest
     @CsvSource({"missing_delivery_scans, 0.6", "underpriced_accounts, 0.8"})
     void spendsCpuTimeToSaveBytesOnlyBetweenHosts(String template, double maxRatio) throws IOException {
@@ -125,7 +162,7 @@ class ShuffleReductionTest {
         DistributedPlan plan = FullClose.createCatalog(400, /* scale= */ 25, /* spreadsHotKeys= */ true)
                 .planQuery(
                         planner,
-                        "SELECT rank() OVER (PARTITION BY service_level ORDER BY weight_kg) FROM consignments");
+                        "SELECT lag(route_id) OVER (PARTITION BY service_level ORDER BY weight_kg) FROM consignments");
 
         assertThat(plan.stages())
                 .filteredOn(stage -> !PlanNodes.findNodes(stage.root(), PlanNode.Window.class)
@@ -193,7 +230,7 @@ class ShuffleReductionTest {
                 layout,
                 20_000_000,
                 new FakeCatalog.Column("a", DataType.INTEGER, 100_000),
-                new FakeCatalog.Column("b", DataType.INTEGER, 100_000),
+                new FakeCatalog.Column("b", DataType.INTEGER, 100_000, 0.5),
                 new FakeCatalog.Column("c", DataType.ofNumeric(8, 2), 100_000),
                 new FakeCatalog.Column("d", DataType.BIGINT, 1_000_000),
                 new FakeCatalog.Column("id", DataType.BIGINT, 1_000_000),

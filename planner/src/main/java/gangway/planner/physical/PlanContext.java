@@ -88,6 +88,12 @@ final class PlanContext {
         return Math.max(1, layout.getLiveWorkers().length);
     }
 
+    /** Returns the cores of a typical worker. */
+    int getCoreCount() {
+        int[] workers = layout.getLiveWorkers();
+        return workers.length == 0 ? 1 : layout.getCoreCount(workers[workers.length / 2]);
+    }
+
     /** Returns the work that sending or receiving rows adds to {@link Costs#estimateTransfer} if workers are on several hosts. */
     double estimateNetworkWork(double rowCount, double rowBytes) {
         return remoteFraction.get() * Costs.estimateNetworkWork(rowCount * rowBytes) / 2;

@@ -21,6 +21,7 @@ import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.Window;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
+import gangway.plan.node.WindowFrame;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
@@ -209,6 +210,25 @@ record Subplan(
                 newColumns,
                 rowCount,
                 Costs.estimateSort(rowCount, rowCount));
+    }
+
+    /** Keeps every {@code interval}-th row of each task in the order of {@code orderBy}, from {@code firstPosition}, which counts from 1. */
+    Subplan sampleRows(List<SortKey> orderBy, long interval, long firstPosition) {
+        List<ColumnReference> numbered = new ArrayList<>(columns);
+        numbered.add(context.createColumn(DataType.BIGINT, rowCount));
+        WindowCall rowNumber =
+                new WindowCall.Builtin(WindowFunction.ROW_NUMBER, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
+        Expression remainder =
+                FunctionRegistry.resolveOperator("%", numbered.getLast(), new Constant(interval, DataType.BIGINT));
+        return addNode(
+                        new Window(node, List.of(), orderBy, List.of(rowNumber)),
+                        numbered,
+                        rowCount,
+                        Costs.estimateSort(rowCount, 0))
+                .addFilter(List.of(FunctionRegistry.resolveOperator(
+                        "=", remainder, new Constant(firstPosition % interval, DataType.BIGINT))))
+                .withRowCount(rowCount / (double) interval)
+                .addProjection(columns);
     }
 
     /** Adds a semi or anti join with {@code build}, whose rows are in this plan's tasks already. */

@@ -1,20 +1,10 @@
 package gangway.planner.physical;
 
 import com.google.common.math.LongMath;
-import gangway.columnar.DataType;
-import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Constant;
-import gangway.expression.WindowFunction;
-import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.JoinType;
-import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
-import gangway.plan.node.WindowCall;
-import gangway.plan.node.WindowFrame;
 import gangway.planner.cost.Costs;
 import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -55,7 +45,9 @@ final class TopNBound {
         }
         Supplier<Subplan> scans = context.getSharedQueries().storeRows(candidates);
         long sampleCount = LongMath.divide(rowCount, interval, RoundingMode.CEILING);
-        Subplan samples = sampleKeys(scans.get(), order, interval);
+        Subplan stored = scans.get();
+        Subplan samples =
+                stored.addProjection(order.selectColumns(stored)).sampleRows(order.renumberKeys(), interval, interval);
         Subplan bound = SortPlanner.planSort(samples.gatherRows(), order.renumberKeys(), sampleCount - 1, 1)
                 .broadcastRows();
         // With too few samples there is no bound, and the anti join keeps every row.
@@ -67,25 +59,5 @@ final class TopNBound {
                 order.createIsAfter(order.selectColumns(rows), bound.columns()),
                 keptRowCount,
                 Costs.estimateNestedLoop(rows.rowCount(), 1, 0));
-    }
-
-    /** Returns the keys of the rows whose position in their task's order is a multiple of {@code interval}. */
-    static Subplan sampleKeys(Subplan rows, SortOrder order, long interval) {
-        List<ColumnReference> keyColumns = order.selectColumns(rows);
-        Subplan keys = rows.addProjection(keyColumns);
-        List<ColumnReference> columns = new ArrayList<>(keyColumns);
-        columns.add(rows.context().createColumn(DataType.BIGINT, rows.rowCount()));
-        WindowCall rowNumber =
-                new WindowCall.Builtin(WindowFunction.ROW_NUMBER, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
-        Expression remainder =
-                FunctionRegistry.resolveOperator("%", columns.getLast(), new Constant(interval, DataType.BIGINT));
-        return keys.addNode(
-                        new PlanNode.Window(keys.node(), List.of(), order.renumberKeys(), List.of(rowNumber)),
-                        columns,
-                        rows.rowCount(),
-                        Costs.estimateSort(rows.rowCount(), 0))
-                .addFilter(List.of(FunctionRegistry.resolveOperator("=", remainder, new Constant(0L, DataType.BIGINT))))
-                .withRowCount(rows.rowCount() / (double) interval)
-                .addProjection(keyColumns);
     }
 }

@@ -73,7 +73,8 @@ final class WindowPlanner {
             plan = plan.gatherRows();
         }
         for (BoundWindow window : boundWindows) {
-            plan = plan.addWindow(window.partitionColumns, window.orderBy, window.calls);
+            Subplan parallel = RangeWindowPlanner.planIfFaster(plan, window, operands.getExpressions());
+            plan = parallel != null ? parallel : plan.addWindow(window.partitionColumns, window.orderBy, window.calls);
         }
         return PlannedRel.of(plan, retained, results);
     }

@@ -84,7 +84,7 @@ final class WindowTotalsPlanner {
     }
 
     /** Appends the columns of {@code totals} that follow its keys. Each row has exactly one match. */
-    private static Subplan joinTotals(Subplan rows, List<Integer> keyColumns, Subplan totals) {
+    static Subplan joinTotals(Subplan rows, List<Integer> keyColumns, Subplan totals) {
         int rowWidth = rows.columns().size();
         List<JoinKey> keys = IntStream.range(0, keyColumns.size())
                 .mapToObj(index -> new JoinKey(keyColumns.get(index), index, true))
