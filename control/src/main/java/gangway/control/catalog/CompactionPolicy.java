@@ -37,6 +37,12 @@ public final class CompactionPolicy {
         return false;
     }
 
+    public static int[] listMarkedShards(Table table, RewriteMarks marks) {
+        return table.writes().findNonEmptyShards().stream()
+                .filter(shard -> hasMarkedSegment(table, shard, marks))
+                .toArray();
+    }
+
     /** Returns whether {@code shard} still has all of {@code writeIds}, and no layout change is copying one of them. */
     public static boolean canReplaceWrites(Table table, int shard, List<Long> writeIds) {
         long frozenVersion = table.getFrozenVersion(shard);

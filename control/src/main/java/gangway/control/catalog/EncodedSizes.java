@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import gangway.columnar.Values;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
@@ -40,9 +41,10 @@ public final class EncodedSizes {
     static long estimateDrop(TableHistory history) {
         return history.drop() == null
                 ? 0
-                : history.drop().attributes().comments().values().stream()
-                        .mapToLong(Values::estimateVariableBytes)
-                        .sum();
+                : estimateColumns(history.drop().columns())
+                        + history.drop().attributes().comments().values().stream()
+                                .mapToLong(Values::estimateVariableBytes)
+                                .sum();
     }
 
     static long estimateHistory(TableHistory history) {
@@ -111,7 +113,11 @@ public final class EncodedSizes {
     }
 
     private static long estimateColumns(TableDefinition table) {
-        return table.columns().stream()
+        return estimateColumns(table.columns());
+    }
+
+    private static long estimateColumns(List<ColumnDefinition> columns) {
+        return columns.stream()
                 .mapToLong(column -> RECORD_BYTES
                         + Values.estimateVariableBytes(column.defaultSql())
                         + Values.estimateVariableBytes(column.missingValue()))

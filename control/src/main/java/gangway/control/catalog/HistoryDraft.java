@@ -102,7 +102,8 @@ final class HistoryDraft {
         TableHistoryDraft history = findTable(table.getId(), table);
         if (history != null) {
             history.endsEpoch = true;
-            history.drop = new TableHistory.Drop(timeMicros, table.definition().name(), table.attributes());
+            history.drop = new TableHistory.Drop(
+                    timeMicros, table.definition().name(), table.definition().columns(), table.attributes());
         }
     }
 

@@ -69,6 +69,7 @@ record HistoryEditor(CatalogDraft draft) {
                     table.drop = new TableHistory.Drop(
                             drop.timeMicros(),
                             drop.name(),
+                            drop.columns(),
                             drop.attributes()
                                     .applyChange(new AttributeChange.SetOwner(table.owner))
                                     .applyChange(new AttributeChange.RevokePrivileges(

@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Iterables;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import java.time.Duration;
 import java.util.List;
@@ -31,8 +32,9 @@ public record TableHistory(
         long heldByteCount) {
     public static final long DEFAULT_RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
-    /** The name and the attributes that a table had when it was dropped. */
-    public record Drop(long timeMicros, QualifiedName name, ObjectAttributes attributes) {}
+    /** The name, the columns and the attributes that a table had when it was dropped. They outlast its last epoch. */
+    public record Drop(
+            long timeMicros, QualifiedName name, List<ColumnDefinition> columns, ObjectAttributes attributes) {}
 
     static TableHistory createEmpty(Table table, long startMicros) {
         return new TableHistory(

@@ -173,6 +173,7 @@ public record QueryRequest(
                 List.of(settings.getOrDefault("search_path", ""), settings.getOrDefault("TimeZone", "")),
                 sql,
                 parameterValues);
+        hash = StatementDigest.addSnapshot(hash, settings.getOrDefault("gangway.snapshot", ""));
         return contextHash == 0 ? hash : StatementDigest.combineHashes(hash, contextHash);
     }
 

@@ -20,6 +20,13 @@ public final class StatementDigest {
         return hasher.hash().asLong();
     }
 
+    /** Adds the name of the snapshot that a statement reads. An empty {@code snapshotName} leaves {@code hash} unchanged. */
+    public static long addSnapshot(long hash, String snapshotName) {
+        return snapshotName.isEmpty()
+                ? hash
+                : combineHashes(hash, hashStatement("", List.of(snapshotName), "", List.of()));
+    }
+
     /** Returns a hash of both values that depends on their order. */
     public static long combineHashes(long first, long second) {
         return Hashing.murmur3_128()

@@ -53,9 +53,7 @@ public final class RewriteWait {
             if (table == null) {
                 return;
             }
-            int[] shards = table.writes().findNonEmptyShards().stream()
-                    .filter(shard -> CompactionPolicy.hasMarkedSegment(table, shard, marks))
-                    .toArray();
+            int[] shards = CompactionPolicy.listMarkedShards(table, marks);
             if (shards.length == 0) {
                 return;
             }

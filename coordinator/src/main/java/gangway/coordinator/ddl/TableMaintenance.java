@@ -7,7 +7,10 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.Epoch;
 import gangway.control.catalog.Table;
+import gangway.control.catalog.TableHistory;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
@@ -20,7 +23,9 @@ import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
@@ -140,18 +145,51 @@ final class TableMaintenance {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
-        List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
-        for (TableDefinition table : tables) {
-            marks.add(new CatalogChange.EraseHistory(table.id()));
-            marks.add(new CatalogChange.RequestRewrite(table.id(), isFull));
-        }
-        Catalog catalog = session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
-        for (TableDefinition table : tables) {
-            Table marked = catalog.tables().get(table.id());
-            if (marked != null) {
-                new RewriteWait(controlPlane, session.getCancellation(), table.id(), marked.rewriteMarks())
+        List<Long> tableIds = Lists.transform(tables, TableDefinition::id);
+        while (!tableIds.isEmpty() || !droppedTableIds.isEmpty()) {
+            Catalog marked = markTables(tableIds, droppedTableIds, isFull);
+            List<Long> repeatedIds = new ArrayList<>();
+            for (Table table : Maps.filterKeys(marked.tables(), Set.copyOf(tableIds)::contains)
+                    .values()) {
+                new RewriteWait(controlPlane, session.getCancellation(), table.getId(), table.rewriteMarks())
                         .awaitRewrite();
+                if (hasEscapedRewrite(table, marked.history().clock().timeMicros())) {
+                    repeatedIds.add(table.getId());
+                }
             }
+            Predicate<Long> exists = controlPlane.getCatalog().tables()::containsKey;
+            tableIds = repeatedIds.stream().filter(exists).toList();
+            droppedTableIds = repeatedIds.stream().filter(exists.negate()).toList();
         }
+    }
+
+    private Catalog markTables(List<Long> tableIds, List<Long> droppedTableIds, boolean isFull) {
+        List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
+        for (long tableId : tableIds) {
+            marks.add(new CatalogChange.EraseHistory(tableId));
+            marks.add(new CatalogChange.RequestRewrite(tableId, isFull));
+        }
+        return session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+    }
+
+    /**
+     * Returns whether deleted rows of {@code marked} may have outlived its rewrite, because an epoch ended after {@code markMicros}. That
+     * epoch keeps the files that were not yet rewritten, and the copy of a layout change has the rows that were deleted while it ran.
+     */
+    private boolean hasEscapedRewrite(Table marked, long markMicros) {
+        Catalog catalog = controlPlane.getCatalog();
+        TableHistory history = catalog.history().tables().get(marked.getId());
+        if (history == null) {
+            return false;
+        }
+        Table current = catalog.tables().get(marked.getId());
+        boolean mayBeCopied = current != null
+                && history.epochs().getLast().startMicros() > markMicros
+                && !Objects.equals(current.layoutChange(), marked.layoutChange());
+        return mayBeCopied
+                || history.epochs().stream()
+                        .map(Epoch::table)
+                        .anyMatch(ended -> ended != null
+                                && CompactionPolicy.listMarkedShards(ended, marked.rewriteMarks()).length > 0);
     }
 }

@@ -35,7 +35,10 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         PastTable past = requireNonNull(queries.createResolver(view)
                 .findPastTable(table.name(), ReadPoints.analyzeVersion(statement.version())));
         String name = Identifiers.quoteName(table.name());
-        queries.runWrite(queries.analyzeQuery("DELETE FROM " + name, List.of()), List.of());
+        if (queries.runWrite(queries.analyzeQuery("DELETE FROM " + name, List.of()), List.of()) == 0) {
+            // Without a deleted row in common, two restores would both commit, and each row would exist twice.
+            session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
+        }
         TableDefinition restored = past.tableId() == table.id() ? restoreColumns(table, past) : table;
         // A snapshot's table of this name may be an earlier one, with other columns.
         List<ColumnDefinition> columns = restored.columns().stream()

@@ -106,8 +106,9 @@ public record PastResolver(
         }
         PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
         requireDroppedTable(tableId, name, relation);
-        TableDefinition last =
-                requireNonNull(version.history().epochs().getLast().table()).definition();
+        TableDefinition last = version.table()
+                .definition()
+                .applyLayout(requireNonNull(version.history().drop()).columns(), List.of());
         return PastTables.describeVersion(version, snapshot.timeMicros(), last, version.history());
     }
 

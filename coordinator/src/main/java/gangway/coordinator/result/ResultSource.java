@@ -2,6 +2,7 @@ package gangway.coordinator.result;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.TableHistory;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
@@ -35,9 +36,26 @@ public record ResultSource(Identity submitter, List<ReadRelation> relations) {
             boolean isOwned = table != null
                     ? access.isOwner(table)
                     : history != null && access.identity().canActFor(history.owner());
-            descriptions.add(new ReadRelation(past.tableId(), isOwned, /* isPast= */ true));
+            TableDefinition successor = table == null && !isOwned ? findSuccessor(access.catalog(), past) : null;
+            if (successor == null) {
+                descriptions.add(new ReadRelation(past.tableId(), isOwned, /* isPast= */ true));
+            } else {
+                descriptions.add(new ReadRelation(successor.id(), /* isOwned= */ false, /* isPast= */ false));
+                descriptions.add(new ReadRelation(successor.id(), /* isOwned= */ false, /* isPast= */ true));
+            }
         }
         return List.copyOf(descriptions);
+    }
+
+    /** Returns the table that now has the name which the dropped {@code past} had in its snapshot. Its privileges govern that read. */
+    private static @Nullable TableDefinition findSuccessor(Catalog catalog, PastTable past) {
+        return catalog.history().snapshots().values().stream()
+                .filter(snapshot -> snapshot.timeMicros() == past.timeMicros())
+                .flatMap(snapshot -> snapshot.tableIdsByName().entrySet().stream())
+                .filter(entry -> entry.getValue() == past.tableId())
+                .findFirst()
+                .map(entry -> catalog.findRelation(entry.getKey()) instanceof TableDefinition table ? table : null)
+                .orElse(null);
     }
 
     private static void addRelation(AccessControl access, @Nullable Relation relation, Set<ReadRelation> descriptions) {

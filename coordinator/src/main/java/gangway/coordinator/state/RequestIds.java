@@ -170,11 +170,10 @@ public final class RequestIds {
 
     /** The time zone is not hashed, because drivers take it from their host, and a retry may run on another. */
     public long hashStatement(String sql, List<@Nullable Object> parameterValues) {
-        return StatementDigest.hashStatement(
-                session.resolveTeam(),
-                List.of(session.getSettings().getValue(Setting.SEARCH_PATH)),
-                sql,
-                parameterValues);
+        Settings settings = session.getSettings();
+        long hash = StatementDigest.hashStatement(
+                session.resolveTeam(), List.of(settings.getValue(Setting.SEARCH_PATH)), sql, parameterValues);
+        return StatementDigest.addSnapshot(hash, settings.getValue(Setting.SNAPSHOT));
     }
 
     /**

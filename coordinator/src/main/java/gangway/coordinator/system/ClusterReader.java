@@ -74,14 +74,11 @@ public final class ClusterReader {
                 null);
     }
 
-    /** Returns whether {@code ticket}, which has the request id of the detached {@code request}, has its statement too. */
+    /** Returns whether {@code ticket}, which has the request id of the detached {@code request}, has its statement and snapshot too. */
     public boolean hasSameStatement(Ticket ticket, QueryRequest request) {
         String sql = ticket.sql();
-        if (sql.equals(request.sql())) {
-            return true;
-        }
         boolean hasText = !sql.isEmpty() && !ticket.isErased();
-        if (hasText && !request.sql().regionMatches(0, sql, 0, MIN_RETAINED_SQL_LENGTH)) {
+        if (hasText && !sql.equals(request.sql()) && !request.sql().regionMatches(0, sql, 0, MIN_RETAINED_SQL_LENGTH)) {
             return false;
         }
         long hash = readState(

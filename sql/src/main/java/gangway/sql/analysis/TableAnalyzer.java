@@ -106,7 +106,15 @@ final class TableAnalyzer {
             return null;
         }
         ReadPoint point = context.viewPoint != null ? context.viewPoint : resolver.findDefaultPoint();
-        return point == null ? null : resolver.findPastTable(name, point);
+        PastTable past = point == null ? null : resolver.findPastTable(name, point);
+        // A read under an earlier name needs the privileges of a read under the present one.
+        if (past != null
+                && !past.definition().name().equals(name)
+                && context.relations.apply(past.definition().name()) instanceof TableDefinition renamed
+                && renamed.id() == past.tableId()) {
+            context.readRelations.add(renamed);
+        }
+        return past;
     }
 
     Source readRelation(Relation relation, FromItem.@Nullable Alias alias) {
