@@ -79,12 +79,6 @@ final class StepPlanner {
     /** Tells at run time whether a cached table replaces the build side that is being planned. */
     private BooleanSupplier isInputCached = () -> false;
 
-    /** Whether this plans one of the {@link ShardGroups} of a node. */
-    private boolean isShardGroup;
-
-    /** Tells at run time whether the consumer of such a group needs no more rows. */
-    private BooleanSupplier isOutputComplete = () -> false;
-
     private StepPlanner(
             TaskContext context,
             TaskResources resources,
@@ -118,34 +112,9 @@ final class StepPlanner {
     private void addNode(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         if (recursion != null && recursion.isInvariant(node)) {
             addStoredRows(recursion.getInvariantRows(node), consumer);
-        } else if (!tryAddShardGroups(node, filters, consumer)) {
+        } else {
             addMeasured(node, consumer, output -> addOperator(node, filters, output));
         }
-    }
-
-    /** Returns false, and adds no step, unless {@code node} runs for one group of shards at a time. */
-    private boolean tryAddShardGroups(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
-        // A grouped join spans several nodes, and shares its table with the steps of the highest.
-        if (recursion != null || isShardGroup || !groupedJoins.isEmpty() || !groupedProbes.isEmpty()) {
-            return false;
-        }
-        Step step = ShardGroups.tryPlanStep(
-                node,
-                context,
-                (groupContext, isSkipped, output) -> {
-                    StepPlanner planner =
-                            new StepPlanner(groupContext, resources, materializedResults, meters, meter, null);
-                    planner.usedColumnsByWindow.putAll(usedColumnsByWindow);
-                    planner.isShardGroup = true;
-                    planner.isOutputComplete = isSkipped;
-                    planner.addNode(node, filters, output);
-                    return planner.steps;
-                },
-                consumer);
-        if (step != null) {
-            addStep(step);
-        }
-        return step != null;
     }
 
     /** Calls {@code planner} with the measured form of {@code consumer}, and charges the steps that it adds to {@code node}. */
@@ -166,7 +135,7 @@ final class StepPlanner {
                 filters.forEach(filter -> filter.keys().requestSummary());
                 BooleanSupplier isSkipped = isInputCached;
                 addSource(
-                        () -> isSkipped.getAsBoolean() || isOutputComplete.getAsBoolean()
+                        () -> isSkipped.getAsBoolean()
                                 ? context.skipScan(scan)
                                 : RuntimeFilter.openScan(scan, filters, context),
                         consumer);

@@ -42,7 +42,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Runs plans over in-memory tables, and checks after each task that its quotas are back to zero. */
@@ -193,12 +192,8 @@ class TestHost implements TaskContext {
 
     @Override
     public BatchSource openSource(PlanNode leaf) {
-        return openScan((PlanNode.TableScan) leaf, _ -> true);
-    }
-
-    BatchSource openScan(PlanNode.TableScan scan, Predicate<List<Object>> isRowIncluded) {
+        PlanNode.TableScan scan = (PlanNode.TableScan) leaf;
         List<List<Object>> rows = tables.get(scan.scanId()).stream()
-                .filter(isRowIncluded)
                 .filter(row -> scan.domains().stream()
                         .allMatch(domain -> domain.domain()
                                 .toPredicate()

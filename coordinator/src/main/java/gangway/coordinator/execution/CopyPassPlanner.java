@@ -40,9 +40,7 @@ public record CopyPassPlanner(CopyPass pass) implements Function<ExecutionTarget
                                 shard ->
                                         requireNonNull(pass.newWriteIdsByShard().get(shard))))
                         : null,
-                /* history= */ null,
-                /* layoutId= */ 0,
-                /* keyColumnIds= */ List.of());
+                /* history= */ null);
     }
 
     /** The files are named after the table that gets them at the swap. */

@@ -20,11 +20,9 @@ import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
-import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
-import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.TaskAssignment;
@@ -213,17 +211,13 @@ final class StartMessages {
             }
             boolean isCacheable =
                     table.definition().isReplicated() || table.writes().getRowCount() <= MAX_CACHED_TABLE_ROW_COUNT;
-            HistoryScan history = specification.findHistoryScan(scan.tableId());
-            Distribution distribution = table.definition().distribution();
             scans.add(new TaskAssignment.ShardScan(
                     scan.scanId(),
                     scan.shards(),
                     writeIds,
                     isCacheable,
                     /* deletingWriteIds= */ null,
-                    history,
-                    findLayoutId(distribution),
-                    history == null ? distribution.listShardColumnIds() : List.of()));
+                    specification.findHistoryScan(scan.tableId())));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());
@@ -242,14 +236,6 @@ final class StartMessages {
                 specification.isCompaction(),
                 stage.root() instanceof PlanNode.TableWrite write
                         && isStagedForRestore(catalog.getTable(write.table().id())));
-    }
-
-    /** Returns the index of the plan's first table with the shard count and the hot keys of {@code layout}. */
-    private int findLayoutId(Distribution layout) {
-        return Iterables.indexOf(
-                plan.tables(),
-                table -> table.getShardCount() == layout.shardCount()
-                        && table.distribution().getHotKeys().equals(layout.getHotKeys()));
     }
 
     /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */

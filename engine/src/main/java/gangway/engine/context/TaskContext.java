@@ -2,7 +2,6 @@ package gangway.engine.context;
 
 import gangway.plan.node.PlanNode;
 import java.nio.file.Path;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The services that all drivers of a task share. Called from any of them. */
@@ -19,24 +18,6 @@ public interface TaskContext {
     /** Returns an empty source for a scan of which no row is needed. */
     default BatchSource skipScan(PlanNode.TableScan scan) {
         return _ -> () -> null;
-    }
-
-    /** Returns null if the host does not divide {@code scan} into shards. */
-    default @Nullable ScannedShards findShards(PlanNode.TableScan scan) {
-        return null;
-    }
-
-    /** Returns into how many groups of similar work the task should divide {@code shardCount} shards, if its operators allow that. */
-    default int chooseShardGroupCount(int shardCount) {
-        return 1;
-    }
-
-    /**
-     * Returns a context whose scans read only those of their shards that are in {@code shards}. A scan is then opened or skipped once in
-     * each of some contexts that share no shard and cover all. Several of those may be used at a time.
-     */
-    default TaskContext selectShards(BitSet shards) {
-        throw new UnsupportedOperationException("the host has no shards");
     }
 
     Quota getMemoryQuota();

@@ -1,11 +1,8 @@
 package gangway.rpc.query;
 
 import gangway.plan.Partitioning;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +50,6 @@ public record TaskAssignment(
      * @param isCacheable whether the table is replicated or small, so that workers may cache its hash tables
      * @param deletingWriteIds if not null, the scan emits only the rows that these later writes of each shard delete
      * @param history null for a read of current rows
-     * @param layoutId equal for two scans of a plan only if equal values of their {@code keyColumnIds} give equal shards
-     * @param keyColumnIds the columns that determine a row's shard, or none
      */
     public record ShardScan(
             int scanId,
@@ -62,29 +57,7 @@ public record TaskAssignment(
             List<long[]> writeIds,
             boolean isCacheable,
             @Nullable List<long[]> deletingWriteIds,
-            @Nullable HistoryScan history,
-            int layoutId,
-            List<Integer> keyColumnIds) {
-        /** Returns the scan of those of its shards that are in {@code selectedShards}. */
-        public ShardScan selectShards(BitSet selectedShards) {
-            int[] indexes = IntStream.range(0, shards.length)
-                    .filter(index -> selectedShards.get(shards[index]))
-                    .toArray();
-            return new ShardScan(
-                    scanId,
-                    Arrays.stream(indexes).map(index -> shards[index]).toArray(),
-                    Arrays.stream(indexes).mapToObj(writeIds::get).toList(),
-                    isCacheable,
-                    deletingWriteIds == null
-                            ? null
-                            : Arrays.stream(indexes)
-                                    .mapToObj(deletingWriteIds::get)
-                                    .toList(),
-                    history,
-                    layoutId,
-                    keyColumnIds);
-        }
-
+            @Nullable HistoryScan history) {
         /** Returns the table that has the files, given the id in the plan. */
         public long getStoredTableId(long plannedTableId) {
             return history instanceof HistoryScan.PastRead past ? past.tableId() : plannedTableId;

@@ -4,7 +4,6 @@ import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.BuildCache;
 import gangway.engine.context.Quota;
-import gangway.engine.context.ScannedShards;
 import gangway.engine.context.TaskContext;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.TaskAssignment;
@@ -13,7 +12,6 @@ import gangway.rpc.stream.StreamId;
 import gangway.worker.exchange.ExchangeOutput;
 import gangway.worker.exchange.QueryExchanges;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * for them and the worker has cores and heap for them. Thread-safe.
  */
 public final class TaskRunner implements TaskContext {
-    /** A group of shards with less work has small tables anyway, and would not pay for its own operators. */
-    private static final long MIN_SHARD_GROUP_NANOS = 1_500_000;
-
     private final QueryContext query;
     private final TaskAssignment assignment;
     private final QueryExchanges exchanges;
@@ -94,7 +89,7 @@ public final class TaskRunner implements TaskContext {
     @Override
     public BatchSource openSource(PlanNode leaf) {
         return switch (leaf) {
-            case PlanNode.TableScan scan -> scans.openScan(scan, scans.getShards(scan));
+            case PlanNode.TableScan scan -> scans.openScan(scan);
             case PlanNode.ExchangeSource source -> new ExchangeSource(exchanges.getInput(source.sourceStageId()));
             case PlanNode.ClientInput _ -> new ExchangeSource(exchanges.getInput(StreamId.CLIENT_INPUT));
             default -> throw new IllegalArgumentException("a worker has no source for " + leaf);
@@ -160,31 +155,13 @@ public final class TaskRunner implements TaskContext {
 
     @Override
     public @Nullable BuildCache findBuildCache(PlanNode.TableScan scan) {
-        return scans.findBuildCache(scan, scans.getShards(scan));
+        return scans.findBuildCache(scan);
     }
 
     @Override
     public BatchSource skipScan(PlanNode.TableScan scan) {
-        scans.recordShards(scan, scans.getShards(scan));
+        scans.recordShards(scan);
         return TaskContext.super.skipScan(scan);
-    }
-
-    @Override
-    public ScannedShards findShards(PlanNode.TableScan scan) {
-        TaskAssignment.ShardScan shards = scans.getShards(scan);
-        return new ScannedShards(shards.shards(), shards.layoutId(), shards.keyColumnIds());
-    }
-
-    /** A group runs on one driver, so with fewer groups than threads the task would take longer. */
-    @Override
-    public int chooseShardGroupCount(int shardCount) {
-        int groupCount = (int) Math.min(shardCount, assignment.estimatedCpuNanos() / MIN_SHARD_GROUP_NANOS);
-        return groupCount < assignment.threadCount() ? 1 : groupCount;
-    }
-
-    @Override
-    public TaskContext selectShards(BitSet shards) {
-        return scans.selectShards(this, shards);
     }
 
     private synchronized boolean recordExit(DriverThread driver) {
@@ -194,7 +171,6 @@ public final class TaskRunner implements TaskContext {
 
     /** Returns the counters so far. They are exact once the last driver has exited. */
     public synchronized TaskReport createReport() {
-
         return new TaskReport(
                 assignment.stageId(),
                 startedDriverCount,
