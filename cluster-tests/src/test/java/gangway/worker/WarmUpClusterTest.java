@@ -21,7 +21,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** It is in this module because it needs a coordinator's planner, and has no throttle because a test machine is never idle. */
 final class WarmUpClusterTest {
     private static final WorkerOptions OPTIONS = new WorkerOptions(
-            WarmUpScript.THREAD_COUNT, 2, 128 << 20, /* writesAuditLog= */ false, Duration.ZERO, /* rack= */ null);
+            WarmUpScript.THREAD_COUNT,
+            2,
+            128 << 20,
+            /* writesAuditLog= */ false,
+            Duration.ZERO,
+            /* rack= */ null,
+            /* resultCacheBytes= */ 0);
 
     @Test
     void runsEveryStatementOverTlsAndLeavesNoFiles(@TempDir Path directory, @TempDir Path credentials)

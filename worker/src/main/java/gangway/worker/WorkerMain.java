@@ -47,6 +47,14 @@ public final class WorkerMain extends NodeCommand {
                     "The machines that may fail together with this one. A shard's replicas go to different racks.")
     private @Nullable String rack;
 
+    @Option(
+            names = "--result-cache-size",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            defaultValue = "8MB",
+            description = "Query memory in which a task may keep aggregate states for the result cache; 0 keeps none.")
+    private long resultCacheBytes;
+
     @Option(names = "--audit", description = "Appends each reservation to reservations.jsonl.")
     private boolean writesAuditLog;
 
@@ -64,7 +72,13 @@ public final class WorkerMain extends NodeCommand {
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
         WorkerOptions options = new WorkerOptions(
-                threadCapacity, coreCount, memoryBytes, writesAuditLog, plannedStop.getTimeout(), rack);
+                threadCapacity,
+                coreCount,
+                memoryBytes,
+                writesAuditLog,
+                plannedStop.getTimeout(),
+                rack,
+                resultCacheBytes);
         long heapBytes = Runtime.getRuntime().maxMemory();
         if (memoryBytes > heapBytes) {
             throw new StartupException(

@@ -113,7 +113,8 @@ public final class WorkerNode implements AutoCloseable {
                 sendWindow,
                 store,
                 transfer,
-                maintenance);
+                maintenance,
+                options.resultCacheBytes());
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);
         LinkMonitor links = new LinkMonitor(endpoint, config.managers());

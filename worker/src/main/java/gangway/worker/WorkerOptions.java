@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the heap memory for operators and exchange buffers
  * @param writesAuditLog whether reservations are appended to {@code reservations.jsonl}
  * @param rack null if the worker names none
+ * @param resultCacheBytes the most query memory in which a task keeps aggregate states for the result cache
  */
 public record WorkerOptions(
         int threadCapacity,
@@ -20,7 +21,8 @@ public record WorkerOptions(
         long memoryBytes,
         boolean writesAuditLog,
         Duration stopTimeout,
-        @Nullable String rack) {
+        @Nullable String rack,
+        long resultCacheBytes) {
     private static final Pattern RACK_PATTERN = Pattern.compile("[A-Za-z0-9._/-]{1,63}");
 
     public WorkerOptions {

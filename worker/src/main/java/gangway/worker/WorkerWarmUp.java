@@ -100,7 +100,8 @@ final class WorkerWarmUp implements AutoCloseable {
                             MEMORY_BYTES,
                             /* writesAuditLog= */ false,
                             Duration.ZERO,
-                            /* rack= */ null),
+                            /* rack= */ null,
+                            /* resultCacheBytes= */ 0),
                     scheduler);
             List<QueryReport> writeReports = new ArrayList<>();
             for (WarmUpScript.Statement write :

@@ -10,7 +10,7 @@ final class WorkerOptionsTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "rack 1", "rack-1 ", "\"rack-1\"", "r\n1"})
     void refusesAMalformedRack(String rack) {
-        assertThatThrownBy(() -> new WorkerOptions(1, 1, 1, false, Duration.ZERO, rack))
+        assertThatThrownBy(() -> new WorkerOptions(1, 1, 1, false, Duration.ZERO, rack, 0))
                 .hasMessageStartingWith("--rack must have 1 to 63");
     }
 }

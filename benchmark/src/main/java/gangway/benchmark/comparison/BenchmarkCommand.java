@@ -22,6 +22,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         FULL_CLOSE,
         TELECOM_CLOSE,
         MONTH_END,
+        DASHBOARD,
         LOOKUP,
         FLOOD,
         WEIGHTS,
@@ -60,6 +61,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     case TELECOM_CLOSE ->
                         ScriptedClose.measureClose("Telecom close", "telecom_close", options, results);
                     case MONTH_END -> getMonthEnd(results).measureClose();
+                    case DASHBOARD -> getMonthEnd(results).measureDashboard();
                     case LOOKUP -> getMonthEnd(results).measureLookup();
                     case FLOOD ->
                         getMonthEnd(results).createIsolationMeasurements().measureFlood();

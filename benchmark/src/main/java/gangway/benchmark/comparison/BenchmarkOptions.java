@@ -38,6 +38,9 @@ final class BenchmarkOptions {
             description = "A regular expression for the names of the templates that a close runs.")
     Pattern templateNames = Pattern.compile(".*");
 
+    @Option(names = "--repeat-share", description = "The probability that a dashboard query repeats an earlier one.")
+    double repeatShare = 0.8;
+
     @Option(names = "--feature-rows", split = ",", description = "The row counts of the features' largest table.")
     List<Long> featureRowCounts = List.of(10_000L, 4_000_000L);
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class GangwayCluster implements Database {
     private final boolean pinsWorkers;
     private final JsonNode nodes;
     private final List<Integer> sqlPorts;
+    private volatile String urlParameters = "";
 
     GangwayCluster(Path checkout, Path directory, BenchmarkOptions options, int basePort, boolean usesResultCache)
             throws IOException {
@@ -51,9 +53,18 @@ final class GangwayCluster implements Database {
                 .toList();
     }
 
+    /** Empties the result cache of a cluster that has one, and turns it on or off for later connections. */
+    void resetResultCache(boolean isEnabled) throws SQLException {
+        urlParameters = isEnabled ? "" : "?options=-c%20gangway.result_cache=off";
+        try (Connection connection = openAdminConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute("ERASE TICKETS WHERE true");
+        }
+    }
+
     @Override
     public Connection openConnection(int client, String user) throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://" + formatAddress(client), user, "");
+        return DriverManager.getConnection("jdbc:postgresql://" + formatAddress(client) + urlParameters, user, "");
     }
 
     @Override

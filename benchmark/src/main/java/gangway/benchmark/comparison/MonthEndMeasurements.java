@@ -3,6 +3,7 @@ package gangway.benchmark.comparison;
 import com.google.common.collect.Sets;
 import gangway.benchmark.GeneratedTable;
 import gangway.benchmark.QueryResult;
+import gangway.benchmark.monthend.DashboardTrace;
 import gangway.benchmark.monthend.QueryTemplate;
 import gangway.benchmark.monthend.ReplayReport;
 import gangway.benchmark.monthend.TraceQuery;
@@ -36,6 +37,30 @@ final class MonthEndMeasurements {
 
     void measureClose() throws Exception {
         close.measureClose("Month-end", EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL)));
+    }
+
+    /** Replays the close with repeats on one cluster, alternately without the result cache and with an empty one. */
+    void measureDashboard() throws Exception {
+        List<TraceQuery> dashboard =
+                DashboardTrace.addRepeats(options.selectTemplates(trace), options.repeatShare, options.seed);
+        String title = options.formatMonthEndTitle(
+                "Dashboard, %.0f%% repeats".formatted(100 * DashboardTrace.computeRepeatShare(dashboard)));
+        try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT, /* usesResultCache= */ true)) {
+            testbed.prepareSystems(
+                    EnumSet.of(SystemName.GANGWAY),
+                    (_, database) -> database.replayTrace(options.generateWarmUpTrace()));
+            testbed.runRounds((system, database) -> {
+                for (boolean isEnabled : List.of(false, true)) {
+                    ((GangwayCluster) database).resetResultCache(isEnabled);
+                    Results.Recorder recorder =
+                            results.createRecorder(title + ", result cache " + (isEnabled ? "on" : "off"), system);
+                    ReplayReport report = close.checkOutcomes(database.replayTrace(dashboard), recorder);
+                    recorder.recordValue("time to finish (s)", report.getElapsedSeconds());
+                    recorder.recordValue("p50 (ms)", report.getLatencyMillis(50, _ -> true));
+                    recorder.recordValue("p99 (ms)", report.getLatencyMillis(99, _ -> true));
+                }
+            });
+        }
     }
 
     /** One client sends four-key lookups, paced so that the cluster is idle between them. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +46,11 @@ class ResultCacheTest {
     @BeforeAll
     void startCluster() throws Exception {
         nodes = TestCluster.startWithEnvironment(
-                Map.of("GANGWAY_VERIFY_RESULT_CACHE", "false"), "--managers", 1, "--workers", 2);
+                Map.of("GANGWAY_VERIFY_RESULT_CACHE", "false", "GANGWAY_LOG_LEVEL", "DEBUG"),
+                "--managers",
+                1,
+                "--workers",
+                4);
         nodes.executeSql("CREATE TEAM finance", "CREATE USER ana TEAM finance", "CREATE USER ben TEAM finance");
     }
 
@@ -66,7 +73,7 @@ class ResultCacheTest {
     void dropTable() throws SQLException {
         first.close();
         second.close();
-        nodes.executeSql("DROP SNAPSHOT IF EXISTS closing", "DROP TABLE IF EXISTS sales CASCADE");
+        nodes.executeSql("DROP SNAPSHOT IF EXISTS closing", "DROP TABLE IF EXISTS sales, regions CASCADE");
     }
 
     @Test
@@ -316,6 +323,76 @@ class ResultCacheTest {
                 assertThat(nodes.countLiveObjects("coordinator-0", ENTRY_CLASS)).isZero());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), sum(amount), min(owner) FROM sales",
+                "SELECT owner, avg(amount), count(DISTINCT amount) FROM sales WHERE id <> 5 GROUP BY owner ORDER BY 1",
+                "SELECT id % 7, max(id), var_pop(amount) FROM sales GROUP BY ROLLUP (1) ORDER BY 1",
+                "SELECT region, sum(amount) FROM sales LEFT JOIN regions USING (owner) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2"
+            })
+    void aggregationReadsOnlyAppendedRows(String sql) throws Exception {
+        createRegions();
+        queryRows(first, sql);
+        for (int round = 1; round <= 3; round++) {
+            executeSql(
+                    second,
+                    "INSERT INTO sales (id, amount, owner) SELECT %s + n, n, 'owner ' || n FROM generate_series(1, 3) n"
+                            .formatted(1000 * round));
+            long scannedRowCount = countScannedRows();
+            List<String> rows = queryRows(first, sql);
+            assertThat(countScannedRows() - scannedRowCount).isBetween(3L, 20L);
+            assertThat(rows).isEqualTo(queryWithoutCache(sql));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM sales WHERE id = 1",
+                "UPDATE sales SET amount = 9 WHERE id < 50",
+                "DELETE FROM sales WHERE id = 1; VACUUM sales",
+                "VACUUM FULL sales",
+                "TRUNCATE sales",
+                "ALTER TABLE sales SET (shards = 3)",
+                "UPDATE regions SET region = 'west'",
+                "INSERT INTO regions VALUES ('ben', 'east')",
+                "INSERT INTO sales (id, amount, owner) VALUES (300, 1, 'ana'); DELETE FROM sales WHERE id = 300"
+            })
+    void aggregationIsRightAfterAnAppendAndAnotherChange(String change) throws Exception {
+        createRegions();
+        List<String> statements = List.of(
+                "SELECT region, sum(amount) FROM sales JOIN regions USING (owner) GROUP BY 1 ORDER BY 1",
+                "SELECT region, count(id) FROM sales FULL JOIN regions USING (owner) GROUP BY 1 ORDER BY 1",
+                "SELECT count(*) FROM regions WHERE owner NOT IN (SELECT owner FROM sales)",
+                "SELECT count(*) FROM sales a JOIN sales b USING (id)",
+                "SELECT count(*) FROM sales WHERE amount < (SELECT max(amount) FROM sales)",
+                "SELECT count(DISTINCT id), count(*) FROM (SELECT id FROM sales GROUP BY id) ids");
+        for (String step : List.of("SELECT", "SELECT", change, "SELECT")) {
+            executeSql(second, step.split("; "));
+            executeSql(second, "INSERT INTO sales (id, amount, owner) VALUES (1, 2, 'cy'), (2, 2, 'ana')");
+            for (String sql : statements) {
+                assertThat(queryRows(first, sql)).as(sql).isEqualTo(queryWithoutCache(sql));
+            }
+        }
+    }
+
+    @Test
+    void aggregationIsRightAcrossCompactionsAndForAnOlderSnapshot() throws Exception {
+        try (Connection reader = nodes.openConnection(0, "admin")) {
+            executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            fillCache(reader, SUM_SQL, "100");
+            for (int round = 1; round <= 60; round++) {
+                executeSql(second, "INSERT INTO sales (id, amount) VALUES (1, 1)");
+                assertThat(queryRows(round % 2 == 0 ? first : second, SUM_SQL))
+                        .containsExactly(String.valueOf(100 + round));
+                if (round % 10 == 0) {
+                    assertThat(queryRows(reader, SUM_SQL)).containsExactly("100");
+                }
+            }
+        }
+    }
+
     @Test
     void pausedCoordinatorCostsOnlyAMiss() throws Exception {
         assertMiss(second, SUM_SQL, "100");
@@ -324,6 +401,29 @@ class ResultCacheTest {
             assertMiss(first, SUM_SQL, "100");
         } finally {
             nodes.resumeNode("coordinator-1");
+        }
+    }
+
+    private void createRegions() throws SQLException {
+        executeSql(
+                first,
+                "CREATE TABLE regions (owner text, region text) DISTRIBUTED REPLICATED",
+                "INSERT INTO regions VALUES ('ana', 'north'), ('ben', 'south'), ('cy', 'south')");
+    }
+
+    /** Returns the total of the statements of the first coordinator so far. */
+    private long countScannedRows() throws IOException {
+        return Pattern.compile("scanned_rows=(\\d+)")
+                .matcher(Files.readString(Path.of(nodes.getNode("coordinator-0").logFile())))
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
+    }
+
+    private List<String> queryWithoutCache(String sql) throws SQLException {
+        try (Connection connection = nodes.openConnection(0, "admin")) {
+            executeSql(connection, "SET gangway.result_cache = off");
+            return queryRows(connection, sql);
         }
     }
 

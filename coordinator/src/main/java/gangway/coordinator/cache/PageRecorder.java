@@ -35,7 +35,7 @@ public final class PageRecorder implements AutoCloseable {
 
     /** Returns the recorded rows, or null if some are missing. */
     public synchronized @Nullable CachedResult createResult(List<TableVersion> versions) {
-        return pages == null ? null : new CachedResult(versions, List.copyOf(pages), rowCount);
+        return pages == null ? null : new CachedResult(versions, List.copyOf(pages), rowCount, null);
     }
 
     @Override

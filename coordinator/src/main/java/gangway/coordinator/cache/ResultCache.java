@@ -50,7 +50,7 @@ public final class ResultCache {
         endpoint.onRequest(
                 FetchRequest.class,
                 (_, request) -> CompletableFuture.completedFuture(
-                        new FetchReply(findLocalResult(request.key(), request.versions()))));
+                        new FetchReply(findUsefulResult(request.key(), request.versions()))));
     }
 
     public boolean isEnabled() {
@@ -75,28 +75,40 @@ public final class ResultCache {
     }
 
     /**
-     * Returns the result of {@code key} at exactly {@code versions}, or null. It may wait for the replies of {@code peers}, but
-     * never for another statement.
+     * Returns the result of {@code key} at exactly {@code versions}, or else one of other versions that has aggregate states, or null.
+     * It may wait for the replies of {@code peers}, but never for another statement.
      */
     public @Nullable CachedResult findResult(
             ResultKey key, List<TableVersion> versions, CompletableFuture<List<NodeAddress>> peers) {
-        CachedResult local = findLocalResult(key, versions);
-        if (local != null) {
-            return local;
+        CachedResult best = findUsefulResult(key, versions);
+        if (best != null && best.versions().equals(versions)) {
+            return best;
         }
         for (NodeAddress peer : Blocking.awaitFuture(peers)) {
             CachedResult fetched = directory.isMember(peer) ? fetchResult(peer, key, versions) : null;
-            if (fetched != null) {
+            if (fetched != null && fetched.versions().equals(versions)) {
                 storeResult(key, fetched);
                 return fetched;
             }
+            if (fetched != null && (best == null || sumDataVersions(fetched) > sumDataVersions(best))) {
+                best = fetched;
+            }
         }
-        return null;
+        return best;
+    }
+
+    /** Returns whether this coordinator has a result of {@code key}, of any versions. */
+    public boolean containsKey(ResultKey key) {
+        return store.findResult(key) != null;
+    }
+
+    /** Returns the limit for the rows of one result, and also for its aggregate states. */
+    public long getMaxResultBytes() {
+        return Math.min(MAX_RESULT_BYTES, options.capacityBytes() / CAPACITY_DIVISOR);
     }
 
     public PageRecorder openRecorder(ResultKey key) {
-        return new PageRecorder(
-                store, key.team(), Math.min(MAX_RESULT_BYTES, options.capacityBytes() / CAPACITY_DIVISOR));
+        return new PageRecorder(store, key.team(), getMaxResultBytes());
     }
 
     public void storeResult(ResultKey key, CachedResult result) {
@@ -113,9 +125,13 @@ public final class ResultCache {
         return store.getUsedBytes();
     }
 
-    private @Nullable CachedResult findLocalResult(ResultKey key, List<TableVersion> versions) {
+    private static long sumDataVersions(CachedResult result) {
+        return result.versions().stream().mapToLong(TableVersion::dataVersion).sum();
+    }
+
+    private @Nullable CachedResult findUsefulResult(ResultKey key, List<TableVersion> versions) {
         CachedResult result = store.findResult(key);
-        return result != null && result.versions().equals(versions) ? result : null;
+        return result != null && (result.versions().equals(versions) || result.states() != null) ? result : null;
     }
 
     private @Nullable CachedResult fetchResult(NodeAddress peer, ResultKey key, List<TableVersion> versions) {

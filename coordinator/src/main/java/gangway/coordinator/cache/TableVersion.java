@@ -10,6 +10,8 @@ import gangway.control.catalog.Table;
  * @param epochId the managers' epoch, because managers that have lost commits use the same versions again for other rows
  */
 public record TableVersion(ErasureMark mark, long epochId, long dataVersion) {
+    private static final long PAST_VERSION = -1;
+
     /** Changes when a table is altered or vacuumed, which may erase values that a result holds. */
     public record ErasureMark(long tableId, int schemaVersion, RewriteMarks rewriteMarks) {
         static ErasureMark fromTable(Table table) {
@@ -22,12 +24,21 @@ public record TableVersion(ErasureMark mark, long epochId, long dataVersion) {
         }
     }
 
+    public boolean isPast() {
+        return dataVersion == PAST_VERSION;
+    }
+
+    /** Returns whether only the rows have changed since {@code earlier}. */
+    public boolean follows(TableVersion earlier) {
+        return mark.equals(earlier.mark) && epochId == earlier.epochId && dataVersion > earlier.dataVersion;
+    }
+
     public static TableVersion fromTable(Table table, long epochId) {
         return new TableVersion(ErasureMark.fromTable(table), epochId, table.dataVersion());
     }
 
     /** The rows of a past time are in the key and never change, so only an erasure ends the entry. */
     public static TableVersion fromPastTable(Table presentTable, long epochId) {
-        return new TableVersion(ErasureMark.fromTable(presentTable), epochId, -1);
+        return new TableVersion(ErasureMark.fromTable(presentTable), epochId, PAST_VERSION);
     }
 }

@@ -139,6 +139,7 @@ final class Attempt {
                 next.plan(),
                 next.readCatalog(),
                 next.input() != null,
+                next.recording(),
                 services.workers().getHealth().getDegradedWorkers());
         if (next.plan().equals(plan)
                 && splitIndex == 0

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,9 @@ final class AttemptRunner implements Attempt.Listener {
     /** Set once a long attempt has been lost, or from the start if the session asks for it. */
     private @Nullable SplitSequence splits;
 
-    private @Nullable CachedRead recordedRead;
+    /** Set from the start of an attempt whose result may be cached. */
+    private @Nullable CachingAttempt caching;
+
     private long grantNanos;
     private Duration runTime = Duration.ZERO;
 
@@ -93,11 +96,10 @@ final class AttemptRunner implements Attempt.Listener {
                 : splits.startAttempt(run.plan(), run.catalog(), run.baseVersion(), specification.authorization());
         handle.setReadSet(new ReadSet(readVersion, run.plan().tables()));
         ResultSpool spool = specification.createSpool(services.spoolSpace(), grant.hasSpacePriority());
+        closeCaching();
         // Splits may read the version of an earlier grant.
-        recordedRead = splits == null ? statement.findCachedRead() : null;
-        if (recordedRead != null) {
-            recordedRead.startRecording(spool);
-        }
+        CachedRead cachedRead = splits == null ? statement.findCachedRead() : null;
+        caching = cachedRead == null ? null : cachedRead.startAttempt();
         Attempt attempt = new Attempt(services, grant, run.plan(), run.catalog(), spool, this);
         startNextRun(attempt);
         running = new RunningAttempt(attempt, new AttemptWatchdog(services, events, statement, attempt));
@@ -132,9 +134,7 @@ final class AttemptRunner implements Attempt.Listener {
         if (splits != null) {
             splits.close();
         }
-        if (recordedRead != null) {
-            recordedRead.stopRecording();
-        }
+        closeCaching();
     }
 
     /** Adds the counters of the running attempt, if there is one, to {@code profile}. */
@@ -156,7 +156,12 @@ final class AttemptRunner implements Attempt.Listener {
     @Override
     public void onSplitFinished(Attempt source) {
         events.enqueueEvent(() -> {
-            requireNonNull(splits).onSplitFinished(source.getGrant());
+            if (splits == null) {
+                // A verification of the result cache continues with the whole plan.
+                startNextRun(source);
+                return;
+            }
+            splits.onSplitFinished(source.getGrant());
             retries.onSplitFinished();
             if (retries.allowsBetterPlan() && hasBetterPlan(source)) {
                 source.fail(new FailureCause.BetterPlan());
@@ -183,15 +188,22 @@ final class AttemptRunner implements Attempt.Listener {
                 attempt.getSpool(),
                 input == null ? null : input.openReader(),
                 true);
-        attempt.startRun(
-                specification,
-                splits == null
-                        ? wholePlan
-                        : splits.createNextRun(
-                                wholePlan,
-                                () -> ResultSpool.createShared(
-                                        services.spoolSpace(),
-                                        attempt.getGrant().team())));
+        Supplier<ResultSpool> spoolFactory = () -> ResultSpool.createShared(
+                services.spoolSpace(), attempt.getGrant().team());
+        SplitRun next = wholePlan;
+        if (splits != null) {
+            next = splits.createNextRun(wholePlan, spoolFactory);
+        } else if (caching != null) {
+            next = caching.createNextRun(wholePlan, spoolFactory);
+        }
+        attempt.startRun(specification, next);
+    }
+
+    private void closeCaching() {
+        if (caching != null) {
+            caching.close();
+            caching = null;
+        }
     }
 
     private boolean hasBetterPlan(Attempt attempt) {
@@ -214,19 +226,20 @@ final class AttemptRunner implements Attempt.Listener {
         }
         Grant grant = attempt.getGrant();
         runTime = Duration.ofNanos(System.nanoTime() - grantNanos);
+        boolean isIncremental = caching != null && caching.isIncremental();
         if (services.profiles().shouldRetainProfile(runTime)) {
-            retainProfile(grant.ticketId(), result.reports());
+            retainProfile(grant.ticketId(), isIncremental ? List.of() : result.reports());
         }
         QueryStatistics statistics = new QueryStatistics(attempt.getPlan(), attempt.getCatalog(), result.reports());
         PlanNode.TableWrite writeNode = attempt.getPlan().findWrite();
         WriteResult write = null;
         FailureCause failure = result.failure();
         try {
-            if (failure == null && splits == null && statement.usesWorkers()) {
+            if (failure == null && splits == null && !isIncremental && statement.usesWorkers()) {
                 statement.getPlans().recordCpuTime(statistics.getCpuNanos());
             }
-            if (recordedRead != null) {
-                failure = recordedRead.finishAttempt(failure);
+            if (failure == null && caching != null) {
+                failure = caching.storeResult(result.reports());
             } else if (failure == null && writeNode != null) {
                 write = WriteResult.fromReports(
                         statement.getSpecification(),
@@ -241,6 +254,7 @@ final class AttemptRunner implements Attempt.Listener {
             failure = new FailureCause.StatementError(SqlError.fromThrowable(exception));
             TicketLog.logInternalError(grant.ticketId(), exception);
         }
+        closeCaching();
         return new EndedAttempt(attempt, result.unconfirmedWorkers(), statistics, write, failure);
     }
 

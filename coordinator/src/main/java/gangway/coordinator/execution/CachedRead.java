@@ -1,21 +1,14 @@
 package gangway.coordinator.execution;
 
-import gangway.columnar.SqlError;
-import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Table;
-import gangway.control.query.FailureCause;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cache.CachedResult;
-import gangway.coordinator.cache.PageRecorder;
 import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cache.ResultKey;
-import gangway.coordinator.cache.ResultVerifier;
 import gangway.coordinator.cache.TableVersion;
-import gangway.coordinator.result.ResultSpool;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.TableDefinition;
-import gangway.plan.node.Determinism;
 import gangway.planner.BoundQuery;
 import gangway.planner.PlanIdentity;
 import gangway.transport.NodeAddress;
@@ -35,10 +28,8 @@ final class CachedRead {
     /** The versions that the latest grant reads, or null if its result must not be cached. */
     private @Nullable List<TableVersion> versions;
 
-    /** The hit that the running attempt verifies. */
-    private @Nullable CachedResult expectedResult;
-
-    private @Nullable PageRecorder recorder;
+    /** What the cache had at the latest grant, possibly of other versions. */
+    private @Nullable CachedResult entry;
 
     private CachedRead(ExecutionServices services, QuerySpecification specification, PlanIdentity plan) {
         this.specification = specification;
@@ -65,45 +56,17 @@ final class CachedRead {
     @Nullable
     CachedResult findResult(Catalog committedCatalog, long epochId) {
         versions = findVersions(committedCatalog, epochId);
-        CachedResult result = versions == null ? null : cache.findResult(key, versions, peers);
-        expectedResult = cache.isVerifying() ? result : null;
-        return cache.isVerifying() ? null : result;
+        entry = versions == null ? null : cache.findResult(key, versions, peers);
+        return entry != null && entry.versions().equals(versions) && !cache.isVerifying() ? entry : null;
     }
 
-    /** Records the result of an attempt that reads the catalog of the latest {@link #findResult}. */
-    void startRecording(ResultSpool spool) {
-        if (versions != null) {
-            recorder = cache.openRecorder(key);
-            spool.setPageListener(recorder::addPages);
-        }
-    }
-
-    /** Stores the result of an attempt without a {@code failure}. Returns that failure, or the one of a verification. */
+    /** Returns null unless the result of an attempt on the catalog of the latest {@link #findResult} may be cached. */
     @Nullable
-    FailureCause finishAttempt(@Nullable FailureCause failure) {
-        CachedResult result =
-                failure != null || recorder == null || versions == null ? null : recorder.createResult(versions);
-        stopRecording();
-        if (result == null) {
-            return failure;
-        }
-        if (expectedResult != null
-                && plan.classifyDeterminism() == Determinism.DETERMINISTIC
-                && !ResultVerifier.haveEqualRows(expectedResult, result, plan.getOutputTypes())) {
-            return new FailureCause.StatementError(new SqlError(
-                    SqlState.INTERNAL_ERROR,
-                    "the cached result of %s rows differs from the computed one of %s rows"
-                            .formatted(expectedResult.rowCount(), result.rowCount())));
-        }
-        cache.storeResult(key, result);
-        return null;
-    }
-
-    void stopRecording() {
-        if (recorder != null) {
-            recorder.close();
-            recorder = null;
-        }
+    CachingAttempt startAttempt() {
+        boolean isRepeat = cache.containsKey(key) || !peers.getNow(List.of()).isEmpty();
+        CachedResult foundEntry = entry;
+        entry = null;
+        return versions == null ? null : new CachingAttempt(cache, key, plan, versions, foundEntry, isRepeat);
     }
 
     /** Returns null if the transaction has changed a table of the plan, whose version then equals that of the next commit. */

@@ -17,4 +17,12 @@ record SplitRun(
         Catalog readCatalog,
         ResultSpool spool,
         @Nullable PageReader input,
-        boolean isLast) {}
+        boolean isLast,
+        @Nullable OutputRecording recording) {
+    /** Each task of the stage adds its output to its report, unless that exceeds {@code maxTaskBytes}. */
+    record OutputRecording(int stageId, long maxTaskBytes) {}
+
+    SplitRun(DistributedPlan plan, Catalog readCatalog, ResultSpool spool, @Nullable PageReader input, boolean isLast) {
+        this(plan, readCatalog, spool, input, isLast, null);
+    }
+}

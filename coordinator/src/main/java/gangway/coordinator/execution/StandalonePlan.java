@@ -27,7 +27,7 @@ public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
         long[] fences = new long[plan.vector().getWorkerCount()];
         Grant grant = new Grant(
                 0, 0, 1, 0, WarmUpScript.TEAM, Integer.MAX_VALUE, TEAM_WEIGHT, plan.vector(), fences, false, 0, 0, 0);
-        return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false, Set.of())
+        return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false, /* recording= */ null, Set.of())
                 .createMessages(
                         grant,
                         0,

@@ -61,6 +61,7 @@ final class StartMessages {
     private final DistributedPlan plan;
     private final Catalog catalog;
     private final boolean hasInput;
+    private final SplitRun.@Nullable OutputRecording recording;
     private final @Nullable CopyPassPlanner copy;
     private final int[] degradedWorkers;
 
@@ -91,11 +92,13 @@ final class StartMessages {
             DistributedPlan plan,
             Catalog catalog,
             boolean hasInput,
+            SplitRun.@Nullable OutputRecording recording,
             Set<Integer> degradedWorkers) {
         this.specification = specification;
         this.plan = plan;
         this.catalog = catalog;
         this.hasInput = hasInput;
+        this.recording = recording;
         copy = specification.findCopyPassPlanner();
         this.degradedWorkers = Ints.toArray(degradedWorkers);
         for (Stage stage : plan.stages()) {
@@ -106,9 +109,12 @@ final class StartMessages {
         plan.stages().forEach(this::addExchange);
         Stage inputStage = findInputStage();
         if (inputStage != null) {
-            getStreams(inputStage, inputStage.workers()[0])
-                    .addInput(
-                            new TaskAssignment.Exchange(StreamId.CLIENT_INPUT, COORDINATOR, INPUT_WINDOW_BYTES, false));
+            for (int worker : inputStage.workers()) {
+                int[] producers = worker == inputStage.workers()[0] ? COORDINATOR : new int[0];
+                getStreams(inputStage, worker)
+                        .addInput(new TaskAssignment.Exchange(
+                                StreamId.CLIENT_INPUT, producers, INPUT_WINDOW_BYTES, false));
+            }
         }
     }
 
@@ -235,7 +241,8 @@ final class StartMessages {
                         : Map.of(),
                 specification.isCompaction(),
                 stage.root() instanceof PlanNode.TableWrite write
-                        && isStagedForRestore(catalog.getTable(write.table().id())));
+                        && isStagedForRestore(catalog.getTable(write.table().id())),
+                recording != null && recording.stageId() == stage.id() ? recording.maxTaskBytes() : 0);
     }
 
     /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */

@@ -115,7 +115,8 @@ final class FakeCluster implements AutoCloseable {
                     0,
                     listScans(task, root),
                     null,
-                    List.of(OperatorStatistics.NONE)));
+                    List.of(OperatorStatistics.NONE),
+                    null));
             if (Ints.contains(task.output().peerIndexes(), StreamId.COORDINATOR)) {
                 result = createResult(start.grant(), task, root.getOutputTypes());
             }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ResultStoreTest {
-    private static final CachedResult RESULT = new CachedResult(List.of(), List.of(new byte[1000]), 1);
+    private static final CachedResult RESULT = new CachedResult(List.of(), List.of(new byte[1000]), 1, null);
 
     private final ResultStore store = new ResultStore(10 * RESULT.countBytes());
 

@@ -64,7 +64,7 @@ class CompletenessCheckTest {
                 true,
                 null,
                 1,
-                List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of())),
+                List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of(), null)),
                 null,
                 0,
                 0));

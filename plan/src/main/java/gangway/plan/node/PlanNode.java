@@ -67,7 +67,7 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Emits the batches of {@code COPY FROM} that the coordinator sends. Its stage has one task with one thread. */
+    /** Emits the batches that the coordinator sends, as for {@code COPY FROM}. Only the first task of its stage gets any. */
     record ClientInput(List<DataType> types) implements PlanNode {
         @Override
         public List<DataType> getOutputTypes() {

@@ -92,7 +92,7 @@ public final class SplittablePlan {
                 List.of(results),
                 Stage.COORDINATOR,
                 cutStage.workers()));
-        return copyPlan(stages, plan.tasks().stream().filter(task -> splitStageIds.get(task.stageId())));
+        return copyPlan(plan, stages, plan.tasks().stream().filter(task -> splitStageIds.get(task.stageId())));
     }
 
     /** Returns the plan in which one task of the cut stage reads the splits' outputs from the coordinator. */
@@ -110,6 +110,7 @@ public final class SplittablePlan {
                         cutStage.consumerStageId(),
                         workers));
         return copyPlan(
+                plan,
                 stages,
                 Stream.concat(
                         Stream.of(new Task(cutStage.id(), workers[0], 1, List.of(), 0)),
@@ -180,7 +181,7 @@ public final class SplittablePlan {
                 stage, new PlanNode.ValuesList(List.of(), List.of()), List.of(), Stage.COORDINATOR, new int[0]);
     }
 
-    private static Stage copyStage(
+    static Stage copyStage(
             Stage stage, PlanNode root, List<StreamGroup> streamGroups, int consumerStageId, int[] workers) {
         return new Stage(
                 stage.id(),
@@ -193,7 +194,7 @@ public final class SplittablePlan {
                 stage.isSleeping());
     }
 
-    private DistributedPlan copyPlan(List<Stage> stages, Stream<Task> tasks) {
+    static DistributedPlan copyPlan(DistributedPlan plan, List<Stage> stages, Stream<Task> tasks) {
         return new DistributedPlan(
                 stages,
                 tasks.sorted(Comparator.comparingInt(Task::stageId)).toList(),

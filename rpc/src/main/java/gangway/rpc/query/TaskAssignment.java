@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicasByShard for a write, the live replicas of each shard that this task may write; otherwise empty
  * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
  * @param isRestore whether the task writes a table that a full restore has staged
+ * @param maxCopiedBytes if not 0, the report includes the task's output up to this size
  */
 public record TaskAssignment(
         int stageId,
@@ -24,7 +25,8 @@ public record TaskAssignment(
         List<ShardScan> scans,
         Map<Integer, Replicas> replicasByShard,
         boolean isCompaction,
-        boolean isRestore) {
+        boolean isRestore,
+        long maxCopiedBytes) {
 
     /**
      * The live replicas of one shard.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param scans one element for each time that the task opened a scan
  * @param write the stored files, if the task is a table writer
  * @param operators one element for each node of the stage, parents first; none if the task has not started
+ * @param outputPages its whole output, if it has ended and {@link TaskAssignment#maxCopiedBytes} allowed that
  */
 public record TaskReport(
         int stageId,
@@ -26,7 +27,8 @@ public record TaskReport(
         long spilledBytes,
         List<ScanAssignment> scans,
         @Nullable Write write,
-        List<OperatorStatistics> operators) {
+        List<OperatorStatistics> operators,
+        @Nullable List<byte[]> outputPages) {
 
     /**
      * The files of one table writer, and the statistics of their rows by column id.

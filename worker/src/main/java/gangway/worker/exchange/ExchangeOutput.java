@@ -30,8 +30,8 @@ public final class ExchangeOutput {
         this.streams = streams;
     }
 
-    /** Returns the sink of one driver. */
-    public BatchSink openSink(Waiter driver) {
+    /** Returns the sink of one driver, which also adds its pages to {@code copy}, if there is one. */
+    public BatchSink openSink(Waiter driver, @Nullable OutputCopy copy) {
         PageEncoder encoder = new PageEncoder();
         PageCompressor compressor = new PageCompressor();
         return new BatchSink() {
@@ -42,6 +42,9 @@ public final class ExchangeOutput {
                 boolean crossesHosts = Iterables.any(
                         targets, stream -> stream.getId().consumerIndex() != StreamId.COORDINATOR && stream.isPaced());
                 encoder.encodePages(batch, (page, pageRowCount) -> {
+                    if (copy != null) {
+                        copy.addPage(page);
+                    }
                     byte[] sentPage = crossesHosts ? compressor.compressPage(page) : page;
                     for (OutboundStream stream : targets) {
                         sendPage(stream, sentPage, pageRowCount, driver);
@@ -51,7 +54,11 @@ public final class ExchangeOutput {
 
             @Override
             public boolean needsInput() {
-                return Iterables.any(streams, OutboundStream::isOpen);
+                boolean isOpen = Iterables.any(streams, OutboundStream::isOpen);
+                if (!isOpen && copy != null) {
+                    copy.discardPages();
+                }
+                return isOpen;
             }
         };
     }

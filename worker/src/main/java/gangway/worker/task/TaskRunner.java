@@ -10,6 +10,7 @@ import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
 import gangway.rpc.stream.StreamId;
 import gangway.worker.exchange.ExchangeOutput;
+import gangway.worker.exchange.OutputCopy;
 import gangway.worker.exchange.QueryExchanges;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class TaskRunner implements TaskContext {
     private final TaskAssignment assignment;
     private final QueryExchanges exchanges;
     private final ExchangeOutput output;
+    private final @Nullable OutputCopy outputCopy;
     private final TaskServices services;
     private final long startNanos = System.nanoTime();
     private final TaskScans scans;
@@ -45,6 +47,8 @@ public final class TaskRunner implements TaskContext {
         this.services = services;
         scans = new TaskScans(query, assignment, services);
         output = exchanges.getOutput(assignment.stageId());
+        long maxCopiedBytes = Math.min(assignment.maxCopiedBytes(), services.maxCopiedBytes());
+        outputCopy = maxCopiedBytes == 0 ? null : new OutputCopy(query.getMemoryQuota(), maxCopiedBytes);
     }
 
     /** Works on the task in {@code driver}'s thread. The last driver to leave passes the report to {@code onExited}. */
@@ -68,7 +72,7 @@ public final class TaskRunner implements TaskContext {
                     write = writer.finishWrite(driver, assignment.replicasByShard());
                 }
             } else {
-                execution.runDriver(driver, output.openSink(driver));
+                execution.runDriver(driver, output.openSink(driver, outputCopy));
             }
             output.finishStreams(driver);
         } catch (RuntimeException | Error exception) {
@@ -182,6 +186,7 @@ public final class TaskRunner implements TaskContext {
                 execution == null ? 0 : execution.getSpilledBytes(),
                 scans.listCoveredShards(),
                 write,
-                execution == null ? List.of() : execution.getOperatorStatistics());
+                execution == null ? List.of() : execution.getOperatorStatistics(),
+                outputCopy != null && exitedDriverCount == startedDriverCount ? outputCopy.findPages() : null);
     }
 }

@@ -17,4 +17,5 @@ public record TaskServices(
         SendWindow sendWindow,
         SegmentStore store,
         SegmentTransfer transfer,
-        ReplicaMaintenance maintenance) {}
+        ReplicaMaintenance maintenance,
+        long maxCopiedBytes) {}

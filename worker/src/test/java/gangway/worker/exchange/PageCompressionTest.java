@@ -94,7 +94,7 @@ class PageCompressionTest {
             ExchangeOutput output = new ExchangeOutput(
                     new int[] {1},
                     List.of(new OutboundStream(id, WINDOW_BYTES, space.memory().openAccount(OWNER), link)));
-            BatchSink sink = output.openSink(NEVER_WAITING);
+            BatchSink sink = output.openSink(NEVER_WAITING, null);
             batches.forEach(rows -> sink.writeBatch(1, Batch.fromRows(TYPES, rows)));
             output.finishStreams(NEVER_WAITING);
 
