@@ -145,10 +145,12 @@ public final class WorkerNode implements AutoCloseable {
         storeInventory = () ->
                 inventory.storeInventory(identity.bootId(), store.listSegments(), queries.getMinUncommittedWriteId());
         reportSpaceShortage = () -> {
-            if (transfer.getLimit().isShortOfSpace()) {
+            var shortages = transfer.getLimit().listShortages();
+            if (!shortages.isEmpty()) {
                 config.managers()
                         .forEach(manager -> endpoint.send(
-                                manager, new ManagerMessage.SpaceShortage(config.name(), identity.bootId())));
+                                manager,
+                                new ManagerMessage.SpaceShortage(config.name(), identity.bootId(), shortages)));
             }
         };
         warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);

@@ -124,6 +124,16 @@ class HistoryInteractionTest extends ClientTestBase {
         otherClient.assertRows("SELECT *, staff_id FROM staff FOR SNAPSHOT with_secret", "1|1");
     }
 
+    @Test
+    void undropsATableThatOneTransactionHasUndroppedAndDropped() throws Exception {
+        client.execute("CREATE TABLE inspected AS SELECT 1 AS id", "DROP TABLE inspected");
+        client.execute("BEGIN", "UNDROP TABLE inspected", "TABLE inspected", "DROP TABLE inspected", "COMMIT");
+
+        otherClient.execute("UNDROP TABLE inspected");
+
+        client.assertRows("TABLE inspected", "1");
+    }
+
     /** Returns the path of the result. */
     private static String submitQuery(String user, String body) throws Exception {
         return "/v1/queries/%s/result"

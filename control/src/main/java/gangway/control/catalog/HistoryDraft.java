@@ -102,8 +102,17 @@ final class HistoryDraft {
         TableHistoryDraft history = findTable(table.getId(), table);
         if (history != null) {
             history.endsEpoch = true;
-            history.drop = new TableHistory.Drop(
-                    timeMicros, table.definition().name(), table.definition().columns(), table.attributes());
+            // A commit that undrops a table and drops it again adds no epoch, so the earlier one stays recoverable.
+            TableHistory stored = tables.get(table.getId());
+            TableHistory.Drop earlier = stored == null ? null : stored.drop();
+            history.drop = earlier != null
+                    ? new TableHistory.Drop(
+                            earlier.timeMicros(), table.definition().name(), earlier.columns(), table.attributes())
+                    : new TableHistory.Drop(
+                            timeMicros,
+                            table.definition().name(),
+                            table.definition().columns(),
+                            table.attributes());
         }
     }
 

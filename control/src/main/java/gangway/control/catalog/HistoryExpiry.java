@@ -7,11 +7,13 @@ import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
@@ -28,8 +30,14 @@ public final class HistoryExpiry {
     /** The part of its history that a team loses in each round while a worker is short of space. */
     private static final int SHORTAGE_DIVISOR = 4;
 
+    /** What a worker can be short of. The history that takes most of one need not take much of the other. */
+    public enum Resource {
+        DISK,
+        SEGMENTS
+    }
+
     /** An ended epoch or a history write, which a horizon of {@code endMicros} removes or reduces to the rows of snapshots. */
-    private record Item(long tableId, long endMicros, long byteCount, long catalogBytes) {}
+    private record Item(long tableId, long endMicros, long byteCount, long segmentCount, long catalogBytes) {}
 
     private final Catalog catalog;
     private final Map<Long, Long> horizonsByTableId = new TreeMap<>();
@@ -40,8 +48,8 @@ public final class HistoryExpiry {
         this.warnings = warnings;
     }
 
-    /** {@code isShortOfSpace} tells whether a worker's disk or its limit of segments is nearly full. */
-    public List<CatalogChange> planExpiry(long nowMicros, boolean isShortOfSpace) {
+    /** {@code shortages} has the resources that some worker has nearly used up. */
+    public List<CatalogChange> planExpiry(long nowMicros, Set<Resource> shortages) {
         Map<String, List<Long>> tableIdsByOwner = new TreeMap<>();
         Map<String, Long> bytesByOwner = new TreeMap<>();
         long catalogBytes = 0;
@@ -68,12 +76,12 @@ public final class HistoryExpiry {
                         "it has reached its storage_limit");
             }
         });
-        if (isShortOfSpace) {
+        for (Resource resource : shortages) {
             expireLargestTeam(
                     tableIdsByOwner,
-                    Item::byteCount,
-                    (teamBytes, _) -> Math.ceilDiv(teamBytes, SHORTAGE_DIVISOR),
-                    "a worker is short of space");
+                    resource == Resource.DISK ? Item::byteCount : Item::segmentCount,
+                    (teamSize, _) -> Math.ceilDiv(teamSize, SHORTAGE_DIVISOR),
+                    resource == Resource.DISK ? "a worker is short of space" : "a worker has too many segments");
         }
         if (catalogBytes > MAX_SPARE_CATALOG_BYTES) {
             long maxBytes = MAX_SPARE_CATALOG_BYTES
@@ -156,14 +164,19 @@ public final class HistoryExpiry {
                             tableId,
                             epoch.endMicros(),
                             epoch.table().writes().getByteCount(),
+                            countSegments(epoch.table().writes().getContents().writes()),
                             EncodedSizes.estimateEndedTable(epoch.table())
                                     + (epoch.endMicros() == history.lastDeletionMicros()
                                             ? EncodedSizes.estimateDrop(history)
                                             : 0)));
                 }
                 for (Write write : epoch.deletedRows().listWrites()) {
-                    tableItems.add(
-                            new Item(tableId, epoch.deletedRows().getMaxDeletionMicros(write), write.countBytes(), 0));
+                    tableItems.add(new Item(
+                            tableId,
+                            epoch.deletedRows().getMaxDeletionMicros(write),
+                            write.countBytes(),
+                            countSegments(List.of(write)),
+                            0));
                 }
             }
             tableItems.stream()
@@ -172,6 +185,13 @@ public final class HistoryExpiry {
         }
         items.sort(Comparator.comparingLong(Item::endMicros));
         return items;
+    }
+
+    private static long countSegments(List<Write> writes) {
+        return writes.stream()
+                .flatMapToLong(write -> Arrays.stream(write.shardBitmap()))
+                .map(Long::bitCount)
+                .sum();
     }
 
     /** No move of a shard can end while it lists a file that no replica has. */

@@ -5,7 +5,9 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.HistoryExpiry;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class ExpiryScheduler {
     private @Nullable Round runningRound;
     private long nextRoundAtMillis = Long.MIN_VALUE;
     private long nextShortageAtMillis = Long.MIN_VALUE;
-    private boolean isShortOfSpace;
+    private final Set<HistoryExpiry.Resource> shortages = EnumSet.noneOf(HistoryExpiry.Resource.class);
 
     /** The latest clock of the catalog, and a local time that is not before its commit. */
     private @Nullable CommitClock observedClock;
@@ -36,8 +38,10 @@ final class ExpiryScheduler {
         this.executor = executor;
     }
 
-    void onSpaceShortage(long timeMillis) {
-        isShortOfSpace |= timeMillis >= nextShortageAtMillis;
+    void onSpaceShortage(List<HistoryExpiry.Resource> resources, long timeMillis) {
+        if (timeMillis >= nextShortageAtMillis) {
+            shortages.addAll(resources);
+        }
     }
 
     /** Returns the changes that the leader proposes now. */
@@ -60,9 +64,9 @@ final class ExpiryScheduler {
 
     private void startRound(long timeMillis) {
         Catalog catalog = context.state.getCatalog();
-        boolean freesSpace = isShortOfSpace;
-        if (isShortOfSpace) {
-            isShortOfSpace = false;
+        Set<HistoryExpiry.Resource> freedResources = EnumSet.copyOf(shortages);
+        if (!shortages.isEmpty()) {
+            shortages.clear();
             nextShortageAtMillis = timeMillis + SHORTAGE_INTERVAL_MILLIS;
         }
         if (!catalog.history().tables().isEmpty()) {
@@ -72,7 +76,7 @@ final class ExpiryScheduler {
                     context.leaderTerm,
                     warnings,
                     CompletableFuture.supplyAsync(
-                            () -> new HistoryExpiry(catalog, warnings::add).planExpiry(nowMicros, freesSpace),
+                            () -> new HistoryExpiry(catalog, warnings::add).planExpiry(nowMicros, freedResources),
                             executor));
         }
     }

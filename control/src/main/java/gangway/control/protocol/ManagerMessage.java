@@ -2,6 +2,7 @@ package gangway.control.protocol;
 
 import com.google.common.collect.Sets;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import java.util.List;
@@ -116,7 +117,8 @@ public sealed interface ManagerMessage
     }
 
     /** A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history. */
-    record SpaceShortage(String workerName, long bootId) implements ManagerMessage {}
+    record SpaceShortage(String workerName, long bootId, List<HistoryExpiry.Resource> resources)
+            implements ManagerMessage {}
 
     /**
      * A worker's measurement of its machine. The segments are those of the host's TCP connections in about the last second.

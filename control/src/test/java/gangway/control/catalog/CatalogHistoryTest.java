@@ -77,10 +77,10 @@ final class CatalogHistoryTest {
         releaseFiles();
 
         assertThat(listStoredWriteIds()).containsExactly(writeId);
-        assertThat(planExpiry(DAY_MILLIS - 1000, false)).isEmpty();
+        assertThat(planExpiry(DAY_MILLIS - 1000)).isEmpty();
         assertThat(catalog.groups()).containsKey(groupId);
 
-        commit(planExpiry(DAY_MILLIS + 1000, false));
+        commit(planExpiry(DAY_MILLIS + 1000));
         releaseFiles();
 
         assertThat(catalog.groups()).isEmpty();
@@ -103,6 +103,22 @@ final class CatalogHistoryTest {
     }
 
     @Test
+    void aShortageOfSegmentsTakesTheHistoryOfTheTeamThatHasMostSegments() {
+        commit(planTable(2, "archive"));
+        appendRows(2, 5000, 0);
+        commit(new CatalogChange.DropRelation(2));
+        for (int index = 0; index < 8; index++) {
+            appendRows(TABLE_ID, 1, 0);
+            commit(new CatalogChange.TruncateTable(TABLE_ID));
+        }
+
+        commit(planExpiry(0, HistoryExpiry.Resource.SEGMENTS));
+
+        assertThat(catalog.history().tables()).containsKey(2L);
+        assertThat(catalog.history().tables().get(TABLE_ID).byteCount()).isEqualTo(6);
+    }
+
+    @Test
     void aShortageTakesTheOldestUnheldHistoryOfTheTeamThatHasMost() {
         commit(planTable(2, "small"), planTable(3, "archive"));
         List<Long> times = new ArrayList<>();
@@ -116,7 +132,7 @@ final class CatalogHistoryTest {
         commit(new CatalogChange.CreateSnapshot("close", "archive", false, List.of(), List.of(3L)));
         commit(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(3));
 
-        commit(planExpiry(0, /* isShortOfSpace= */ true));
+        commit(planExpiry(0, HistoryExpiry.Resource.DISK));
 
         assertThat(warnings).singleElement().asString().contains("\"admin\"");
         assertThatThrownBy(() -> PastTables.findVersion(catalog, TABLE_ID, TABLE_NAME, times.get(1)))
@@ -152,7 +168,7 @@ final class CatalogHistoryTest {
             commit(new CatalogChange.DropRelation(tableId));
         }
 
-        commit(planExpiry(0, false));
+        commit(planExpiry(0));
 
         assertThat(catalog.history().tables()).hasSizeBetween(20, 66).containsKey(200L);
     }
@@ -178,12 +194,12 @@ final class CatalogHistoryTest {
         commit(new CatalogChange.TruncateTable(TABLE_ID));
         for (int workerIndex :
                 catalog.getPlacement(catalog.getTable(TABLE_ID)).getFirst().getAssignedWorkers()) {
-            assertThat(planExpiry(0, false)).isEmpty();
+            assertThat(planExpiry(0)).isEmpty();
             commit(new CatalogChange.ReportFiles(
                     workerIndex, catalog.version(), List.of(), List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
         }
 
-        commit(planExpiry(0, false));
+        commit(planExpiry(0));
         releaseFiles();
 
         assertThat(catalog.getPlacement(catalog.getTable(TABLE_ID)).getFirst().assignments())
@@ -201,7 +217,7 @@ final class CatalogHistoryTest {
             appendRows(TABLE_ID, 100, 100);
             if (index % 100 == 0) {
                 compactTable();
-                commit(planExpiry(0, false));
+                commit(planExpiry(0));
                 releaseFiles();
             }
             if (index % (commitCount / 10) == 0) {
@@ -254,9 +270,9 @@ final class CatalogHistoryTest {
                 mergesHistory);
     }
 
-    private CatalogChange[] planExpiry(long delayMillis, boolean isShortOfSpace) {
+    private CatalogChange[] planExpiry(long delayMillis, HistoryExpiry.Resource... shortages) {
         return new HistoryExpiry(catalog, warnings::add)
-                .planExpiry(catalog.history().clock().timeMicros() + delayMillis * 1000, isShortOfSpace)
+                .planExpiry(catalog.history().clock().timeMicros() + delayMillis * 1000, Set.of(shortages))
                 .toArray(CatalogChange[]::new);
     }
 

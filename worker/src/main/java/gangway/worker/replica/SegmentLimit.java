@@ -5,8 +5,11 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.HistoryExpiry;
 import gangway.control.protocol.StorageManifest;
 import gangway.storage.SegmentStore;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -55,9 +58,14 @@ public final class SegmentLimit {
         maxCount = heapBytes / HEAP_BYTES_PER_SEGMENT;
     }
 
-    /** Returns whether the disk is nearly full, or the largest table is close to being refused further segments. */
-    public boolean isShortOfSpace() {
-        return store.countSegments() > maxCount * 3 / 4 || store.getDiskSpace().isNearlyFull();
+    /** Tells whether the disk is nearly full, and whether the largest table is close to being refused further segments. */
+    public List<HistoryExpiry.Resource> listShortages() {
+        return Arrays.stream(HistoryExpiry.Resource.values())
+                .filter(resource -> switch (resource) {
+                    case DISK -> store.getDiskSpace().isNearlyFull();
+                    case SEGMENTS -> store.countSegments() > maxCount * 3 / 4;
+                })
+                .toList();
     }
 
     /** Returns whether {@link #checkCapacity} caused {@code failure}, on this worker or on a peer. */
