@@ -38,10 +38,10 @@ public final class HealthAggregator {
     /** Packet loss silences a few links of many workers for a second or two. An outage silences many links of one. */
     private static final int MAX_REQUIRED_LINK_COUNT = 12;
 
-    /** A host counts as silent if one host in this many reports all of its workers, or the following number of hosts. */
-    private static final int HOSTS_PER_REPORTING_HOST = 8;
+    /** A host counts as silent if its workers have broken links to one host in this many, or to the following number of hosts. */
+    private static final int HOSTS_PER_REQUIRED_HOST = 8;
 
-    private static final int MAX_REPORTING_HOST_COUNT = 6;
+    private static final int MAX_REQUIRED_HOST_COUNT = 6;
     private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
@@ -97,12 +97,16 @@ public final class HealthAggregator {
         }
         int maxCount = getMaxAvoidedCount(workers.size());
         int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
-        Set<Integer> silentHostWorkers = findSilentHostWorkers(workers, 1);
+        Set<BrokenLink> links = listBrokenLinks(isAlive, nowMillis);
+        Set<Integer> silentHostWorkers = findSilentHostWorkers(links, workers, 1);
         Set<Integer> cover = coverBrokenLinks(
-                listBrokenLinks(isAlive, nowMillis),
+                new HashSet<>(links),
                 workers,
                 Math.max(maxCount, maxRackCount),
-                index -> (silentHostWorkers.contains(index) ? hostFalseAlarms : falseAlarms).getDelayMillis(nowMillis));
+                index -> unreachableWorkers.contains(index)
+                        ? 0
+                        : (silentHostWorkers.contains(index) ? hostFalseAlarms : falseAlarms)
+                                .getDelayMillis(nowMillis));
         boolean isRackFailure = cover.size() <= maxRackCount
                 && FailureDomains.countRacks(Iterables.transform(cover, workers::get), 2) == 1;
         // One more congested link must not return a host whose links are down to the plans.
@@ -118,7 +122,7 @@ public final class HealthAggregator {
         Set<Integer> slowWorkers = Set.copyOf(Sets.filter(
                 slowReports.elementSet(),
                 index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
-        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, findSilentHostWorkers(workers, 3), workers);
+        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, findSilentHostWorkers(links, workers, 3), workers);
         return new ClusterHealth(
                 wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
                 findReporters(HealthReport::isStopping),
@@ -132,22 +136,26 @@ public final class HealthAggregator {
                 .keySet());
     }
 
-    /** A starved host hears no peer, so it would report any other. {@code divisor} lowers the required evidence. */
-    private Set<Integer> findSilentHostWorkers(List<Worker> workers, int divisor) {
+    /**
+     * Returns the workers of hosts whose links to many other hosts are broken. Few do not suffice, because a starved host reports
+     * all of its peers. {@code divisor} lowers the required evidence.
+     */
+    private static Set<Integer> findSilentHostWorkers(Set<BrokenLink> links, List<Worker> workers, int divisor) {
         long hostCount = workers.stream()
                 .map(worker -> worker.identity().host())
                 .distinct()
                 .count();
         int minHostCount =
-                Math.ceilDiv(Math.clamp(hostCount / HOSTS_PER_REPORTING_HOST, 2, MAX_REPORTING_HOST_COUNT), divisor);
+                Math.ceilDiv(Math.clamp(hostCount / HOSTS_PER_REQUIRED_HOST, 2, MAX_REQUIRED_HOST_COUNT), divisor);
         int minLinkCount = Math.ceilDiv(getRequiredWeight(workers), divisor);
-        ListMultimap<Integer, String> reportingHostsByTarget = ArrayListMultimap.create();
-        evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
-                .keySet()
-                .forEach(target -> reportingHostsByTarget.put(target, getHost(reporter, workers))));
+        ListMultimap<Integer, String> peerHostsByNode = ArrayListMultimap.create();
+        for (BrokenLink link : links) {
+            peerHostsByNode.put(link.workerIndex(), getHost(link.reporter(), workers));
+            peerHostsByNode.put(link.reporter(), getHost(link.workerIndex(), workers));
+        }
         return selectWholeHosts(
-                index -> reportingHostsByTarget.get(index).size() >= minLinkCount
-                        && Set.copyOf(reportingHostsByTarget.get(index)).size() >= minHostCount,
+                index -> peerHostsByNode.get(index).size() >= minLinkCount
+                        && Set.copyOf(peerHostsByNode.get(index)).size() >= minHostCount,
                 workers);
     }
 

@@ -150,8 +150,7 @@ final class HealthAggregatorTest {
             reportLinks(1000, reporter, peers.distinct().boxed().toArray(Integer[]::new));
         }
 
-        assertThat(findUnreachableWorkers(1000)).isEmpty();
-        assertThat(findUnreachableWorkers(3000))
+        assertThat(findUnreachableWorkers(1000))
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, 16).boxed().toList());
     }
@@ -167,6 +166,17 @@ final class HealthAggregatorTest {
 
         IntStream.range(16, 48).forEach(reporter -> reportLinks(1000, reporter, silentWorkers));
         assertThat(findUnreachableWorkers(1000)).containsExactlyInAnyOrder(silentWorkers);
+    }
+
+    @Test
+    void keepsAVerdictWhenAFalseAlarmRaisesTheDelay() {
+        reportFromPeers(0, 0, 5);
+        assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(0, 5);
+
+        reportFromPeers(500, 5);
+
+        assertThat(findUnreachableWorkers(500)).containsExactly(5);
+        assertThat(findUnreachableWorkers(600)).containsExactly(5);
     }
 
     @ParameterizedTest
