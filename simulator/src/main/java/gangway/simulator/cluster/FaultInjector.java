@@ -28,6 +28,7 @@ final class FaultInjector {
         if (faults.isEmpty()) {
             return;
         }
+        simulation.storageChecker.checkHistoryFilesExist();
         if (faults.contains(Fault.RACK_LOSS)) {
             simulation.storageChecker.checkFilesExistOutside(workerWithFaultyDisk.rack);
         }

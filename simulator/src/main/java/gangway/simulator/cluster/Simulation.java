@@ -130,12 +130,7 @@ public final class Simulation {
 
     /** In some runs the last worker joins later, which makes the managers rebalance. */
     private void startCluster(Workload workload) {
-        // With four workers in two racks, a drain before the last one joins could leave a single rack, and then lose
-        // it.
-        boolean needsAllWorkers = workers.size() == 4
-                && scenario.rackCount() == 2
-                && scenario.faults().contains(Fault.RACK_LOSS);
-        int lateCount = workers.size() > 3 && loop.drawBoolean(0.3) && !needsAllWorkers ? 1 : 0;
+        int lateCount = workers.size() > 3 && loop.drawBoolean(0.3) ? 1 : 0;
         nodes.subList(0, nodes.size() - lateCount).forEach(SimulatedNode::startProcess);
         log.runStep();
         runUntilDone(() ->

@@ -96,22 +96,28 @@ final class StorageChecker {
         }
     }
 
-    /** Checks that each committed file would survive the loss of {@code rack}. */
-    void checkFilesExistOutside(@Nullable String rack) {
+    void checkHistoryFilesExist() {
         for (FileId file : listHistoryFiles()) {
             if (simulation.workers.stream().noneMatch(worker -> worker.files.contains(file))) {
                 throw new PromiseViolation("P6", "no worker has the history file " + file);
             }
         }
+    }
+
+    /** Checks that each committed file, current or of an ended epoch, would survive the loss of {@code rack}. */
+    void checkFilesExistOutside(@Nullable String rack) {
+        List<FileId> files = listHistoryFiles();
         List<Shard> shards = simulation.getCatalog().listShards(QueryModel.TABLE_ID);
         for (int shard = 0; shard < shards.size(); shard++) {
             for (Segment segment : shards.get(shard).segments()) {
-                FileId file = new FileId(QueryModel.TABLE_ID, shard, segment.writeId());
-                if (simulation.workers.stream()
-                        .noneMatch(worker -> !Objects.equals(worker.rack, rack) && worker.files.contains(file))) {
-                    throw new PromiseViolation(
-                            "P6", "no worker outside %s has the committed file %s".formatted(rack, file));
-                }
+                files.add(new FileId(QueryModel.TABLE_ID, shard, segment.writeId()));
+            }
+        }
+        for (FileId file : files) {
+            if (simulation.workers.stream()
+                    .noneMatch(worker -> !Objects.equals(worker.rack, rack) && worker.files.contains(file))) {
+                throw new PromiseViolation(
+                        "P6", "no worker outside %s has the committed file %s".formatted(rack, file));
             }
         }
     }

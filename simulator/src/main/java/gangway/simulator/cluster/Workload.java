@@ -88,9 +88,11 @@ final class Workload {
             coordinator.commitChanges(
                     List.of(new CatalogChange.SetTeamPaused(loop.drawElement(teams), loop.drawBoolean(0.2))));
         } else if (percentile < 93 && simulation.workers.size() > 3 && !hasDrainedWorker) {
-            hasDrainedWorker = true;
-            coordinator.commitChanges(
-                    List.of(new CatalogChange.DrainWorker(loop.drawElement(simulation.workers).name)));
+            SimulatedWorker worker = loop.drawElement(simulation.workers);
+            if (!simulation.scenario.faults().contains(Fault.RACK_LOSS) || countRacksWithout(worker) > 1) {
+                hasDrainedWorker = true;
+                coordinator.commitChanges(List.of(new CatalogChange.DrainWorker(worker.name)));
+            }
         } else if (percentile < 94) {
             coordinator.drainCoordinator();
         } else if (percentile < 96 && earlierTicketId != null) {
@@ -153,5 +155,15 @@ final class Workload {
                 loop.random.nextInt(4, 24),
                 loop.drawElement(QUEUE_ORDERS),
                 null);
+    }
+
+    /** Counts the racks of the other registered workers. No promise covers the loss of the only one that a drain leaves. */
+    private long countRacksWithout(SimulatedWorker drained) {
+        return simulation.getCatalog().workers().stream()
+                .map(worker -> worker.identity())
+                .filter(identity -> !identity.name().equals(drained.name))
+                .map(identity -> identity.rack())
+                .distinct()
+                .count();
     }
 }
