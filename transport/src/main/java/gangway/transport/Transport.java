@@ -197,9 +197,14 @@ public final class Transport implements AutoCloseable {
 
     void registerInbound(Handshake peerHandshake, Connection connection) {
         Connection existing = connections.putIfAbsent(peerHandshake.address(), connection);
-        if (existing != null
-                && existing.isToOtherProcess(peerHandshake.bootId())
-                && connections.replace(peerHandshake.address(), existing, connection)) {
+        if (existing == null) {
+            return;
+        }
+        if (!existing.isToOtherProcess(peerHandshake.bootId())) {
+            // The peer may have closed it during a partition. Its loss must be reported now, and not at some later
+            // send.
+            existing.sendFrame(Frame.PING);
+        } else if (connections.replace(peerHandshake.address(), existing, connection)) {
             existing.closeLater(new IOException("the peer restarted"));
         }
     }

@@ -165,6 +165,28 @@ final class TransportTest {
         }
     }
 
+    @Test
+    void probesOldConnectionWhenTheSameProcessReconnects() throws Exception {
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()));
+                SocketChannel newSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            Handshake handshake = new Handshake(
+                    new NodeAddress("127.0.0.1", oldSocket.socket().getLocalPort()), 1, 0);
+            for (SocketChannel socket : List.of(oldSocket, newSocket)) {
+                socket.write(handshake.toFrame().listParts().getFirst());
+                socket.write(SMALL_FRAME.listParts().getFirst());
+                node.payloads.take();
+            }
+
+            // The peer's kernel would answer the probe with an RST.
+            ByteBuffer ping = Frame.PING.listParts().getFirst();
+            int handshakeByteCount = handshake.toFrame().listParts().getFirst().remaining();
+            oldSocket.socket().setSoTimeout(20_000);
+            byte[] received = oldSocket.socket().getInputStream().readNBytes(handshakeByteCount + ping.remaining());
+            assertThat(ByteBuffer.wrap(received).position(handshakeByteCount)).isEqualTo(ping);
+        }
+    }
+
     /** Discarding a socket without an RST needs privileges, so this checks the kernel timer that detects it. */
     @Test
     void schedulesKeepAliveProbeDuringTlsHandshake() throws Exception {
