@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** The cached results of all coordinators, as one of them sees them. Thread-safe. See journal/result-cache.md. */
 public final class ResultCache {
     /**
+     * The settings of one coordinator.
+     *
      * @param capacityBytes 0 turns the cache off
      * @param isVerifying whether a hit runs all the same, and fails if its rows differ from the cached ones
      */
