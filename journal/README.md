@@ -98,6 +98,12 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Time the expressions that finance analysts write, and fix the worst first](finance-expressions.md)
 - [Speed up long CASE forms, band joins and conditional sums](wide-statements.md)
 - [Try to halve the workers' CPU time, and remove the slow paths of ordinary SQL](engine-second-pass.md)
+- [Do less in the close's largest templates, and what stands in the way](engine-third-pass.md)
+- [Prove keys unique by their hashes](unique-keys.md)
+- [Join on ordered ids without a hash](ordered-join-index.md)
+- [Run a busy small cluster's shuffles on one worker](consolidated-plans.md)
+- [Join one group of shards at a time, which gained nothing](shard-groups.md)
+- [Compress pages between hosts](page-compression.md)
 
 ## Clients
 
