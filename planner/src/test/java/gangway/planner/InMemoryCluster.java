@@ -19,10 +19,10 @@ import gangway.engine.context.TaskContext;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
+import gangway.plan.Split;
 import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
-import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
@@ -30,6 +30,7 @@ import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.ScanColumn;
 import gangway.planner.scan.ShardPruner;
+import gangway.planner.split.SplittablePlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of a distributed query one after another with the engine, over shards that are lists of rows. */
 final class InMemoryCluster {
+    private static final Inbox CLIENT_INBOX = new Inbox(Stage.COORDINATOR, Stage.COORDINATOR);
+
     private final ListMultimap<Shard, List<@Nullable Object>> rowsByShard = ArrayListMultimap.create();
 
     private record Shard(long tableId, int index) {}
@@ -54,8 +57,20 @@ final class InMemoryCluster {
         rowsByShard.put(new Shard(table.id(), shard), row);
     }
 
-    List<List<@Nullable Object>> executePlan(DistributedPlan plan) {
+    /** Runs two splits of {@code plan}, and then its final part on their outputs. */
+    List<List<@Nullable Object>> executeSplits(SplittablePlan plan, int boundaryBucket) {
         ListMultimap<Inbox, List<@Nullable Object>> inboxes = ArrayListMultimap.create();
+        inboxes.putAll(CLIENT_INBOX, executePlan(plan.createSplitPlan(new Split(0, boundaryBucket))));
+        inboxes.putAll(CLIENT_INBOX, executePlan(plan.createSplitPlan(new Split(boundaryBucket, Split.BUCKET_COUNT))));
+        return executePlan(plan.createFinalPlan(), inboxes);
+    }
+
+    List<List<@Nullable Object>> executePlan(DistributedPlan plan) {
+        return executePlan(plan, ArrayListMultimap.create());
+    }
+
+    private List<List<@Nullable Object>> executePlan(
+            DistributedPlan plan, ListMultimap<Inbox, List<@Nullable Object>> inboxes) {
         Map<Integer, MaterializedResults> resultsByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             Stage stage = plan.stages().get(task.stageId());
@@ -100,28 +115,27 @@ final class InMemoryCluster {
         public BatchSource openSource(PlanNode leaf) {
             List<List<@Nullable Object>> rows = leaf instanceof ExchangeSource source
                     ? inboxes.get(new Inbox(source.sourceStageId(), task.worker()))
-                    : scanRows((TableScan) leaf);
+                    : leaf instanceof TableScan scan ? scanRows(scan) : inboxes.get(CLIENT_INBOX);
             return BatchSource.fromBatches(
                     leaf.getOutputTypes(),
-                    rows.isEmpty() ? List.of() : List.of(Batch.fromRows(leaf.getOutputTypes(), rows)));
+                    Lists.partition(rows, Batch.MAX_ROW_COUNT).stream()
+                            .map(part -> Batch.fromRows(leaf.getOutputTypes(), part))
+                            .toList());
         }
 
         private List<List<@Nullable Object>> scanRows(TableScan scan) {
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (int shard : Iterables.find(task.scans(), assignment -> assignment.scanId() == scan.scanId())
                     .shards()) {
+                long rowIndex = 0;
                 for (List<@Nullable Object> row : rowsByShard.get(new Shard(scan.tableId(), shard))) {
+                    List<Long> rowId = List.of((long) shard, 0L, rowIndex++);
                     if (scan.domains().stream()
                             .allMatch(domain -> containsValue(
                                     domain.domain(), row.get(domain.column().id())))) {
                         rows.add(Lists.<ScanColumn, @Nullable Object>transform(
                                 scan.columns(),
-                                column -> column.id()
-                                                == ColumnDefinition.ROW_ID
-                                                        .getFirst()
-                                                        .id()
-                                        ? Long.valueOf(shard)
-                                        : row.get(column.id())));
+                                column -> column.id() < 0 ? rowId.get(-1 - column.id()) : row.get(column.id())));
                     }
                 }
             }

@@ -12,6 +12,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.planner.scheduling.PlanResizer;
+import gangway.planner.split.SplittablePlan;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -208,9 +209,18 @@ class ShuffleReductionTest {
                         new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, Set.of(), _ -> delayNanos));
                 matchedCount += hasExpectedShape.test(plan) ? 1 : 0;
 
+                List<String> expected = formatRows(queryRows(reference, sql));
+                Supplier<String> description =
+                        () -> sql + "\n" + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of()));
                 assertThat(formatRows(cluster.executePlan(index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1))))
-                        .as(() -> sql + "\n" + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of())))
-                        .isEqualTo(formatRows(queryRows(reference, sql)));
+                        .as(description)
+                        .isEqualTo(expected);
+                SplittablePlan splits = SplittablePlan.findCut(plan, catalog);
+                if (splits != null) {
+                    assertThat(formatRows(cluster.executeSplits(splits, 1 + 20 * index)))
+                            .as(description)
+                            .isEqualTo(expected);
+                }
             }
         }
         assertThat(matchedCount).as("plans with the expected shape").isPositive();
