@@ -54,6 +54,10 @@ All of them. The optimizer prices the network only if the workers advertise diff
 - **Keys return by the shard number that the scan emits.** That works for tables with spread keys and for those without a key. A second scan replaces stored rows, so the plan can still be split.
 - **Every step is an ordinary stage.** No filter arrives on a side channel, so no task waits for threads that its query does not hold.
 
+On 4 workers, the plans of `telecom_close.py` (17 templates), TPC-H (22) and TPC-DS (84 statements) were compared with and without the key shuffle, the bound and the
+[parallel windows](parallel-windows.md). None of them uses one. With the network's price, 9 plans changed, and their CPU times stayed within 5 ms or fell. One sends more: TPC-H 18 now broadcasts 12 MB,
+because the 57 rows that it used to shuffle are estimated at 500,000.
+
 ## Not built
 
 | Idea | Estimate |

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -249,12 +250,12 @@ class ShuffleReductionTest {
         StringJoiner rows = new StringJoiner("), (", "INSERT INTO " + name + " VALUES (", ")");
         for (long id = 0; id < rowCount; id++) {
             List<@Nullable Object> row = Arrays.asList(
-                    drawValue(random, 6),
-                    drawValue(random, 6),
-                    drawValue(random, 40) instanceof Long value ? BigDecimal.valueOf(value * 50, 2) : null,
-                    drawValue(random, 400),
+                    drawValue(random, 6, Long::valueOf),
+                    drawValue(random, 6, Long::valueOf),
+                    drawValue(random, 40, value -> BigDecimal.valueOf(value * 50, 2)),
+                    drawValue(random, 400, Long::valueOf),
                     id,
-                    drawValue(random, 30) instanceof Long value ? "t" + value : null,
+                    drawValue(random, 30, value -> "t" + value),
                     random.nextLong(1000));
             cluster.insertRow(table, row);
             rows.add(row.stream()
@@ -266,8 +267,8 @@ class ShuffleReductionTest {
                         .formatted(name, rows));
     }
 
-    private static @Nullable Long drawValue(RandomGenerator random, int valueCount) {
-        return random.nextInt(7) == 0 ? null : random.nextLong(valueCount);
+    private static @Nullable Object drawValue(RandomGenerator random, int valueCount, LongFunction<Object> converter) {
+        return random.nextInt(7) == 0 ? null : converter.apply(random.nextLong(valueCount));
     }
 
     private static String drawElement(RandomGenerator random, String... elements) {
