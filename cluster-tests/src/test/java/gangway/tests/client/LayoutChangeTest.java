@@ -322,6 +322,7 @@ class LayoutChangeTest extends ClientTestBase {
             client.assertRows(countSql, "1");
             guest.assertRows(countSql, "0");
         }
+        client.assertError("0A000", "ALTER TABLE rates SET (shards = 2, history_retention = '1h')");
         client.execute("BEGIN");
         client.assertError("25001", "ALTER TABLE rates SET (shards = 2)");
     }

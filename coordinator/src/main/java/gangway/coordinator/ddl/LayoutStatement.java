@@ -27,7 +27,7 @@ record LayoutStatement(SessionState session) {
     }
 
     void changeLayout(TableDefinition definition, List<AlterAction> actions) {
-        if (!actions.stream().allMatch(LayoutStatement::changesLayout)) {
+        if (!actions.stream().allMatch(action -> changesLayout(action) && !setsRetention(action))) {
             throw SqlException.createUnsupported("a layout change together with another action of ALTER TABLE");
         }
         session.requireConnection();
@@ -38,6 +38,11 @@ record LayoutStatement(SessionState session) {
         LayoutRules.checkTarget(definition, target);
         new LayoutChanges(session.getServices().getControlPlane())
                 .changeLayout(table, target, "ALTER TABLE", session.getCancellation());
+    }
+
+    private static boolean setsRetention(AlterAction action) {
+        return action instanceof AlterAction.SetOptions(List<Option> options)
+                && options.stream().anyMatch(option -> option.name().equals(HistoryStatements.RETENTION_OPTION));
     }
 
     /** What the statement does not name stays as it is. */
