@@ -15,8 +15,10 @@ removed a few large files, and hardly any segments. The team with most bytes wou
 
 ## Fix
 
-The message names the resources, and the expiry measures each.
+The message names the resources, and the expiry measures each. That saved the other team's history, but 4 of 674 statements still failed,
+because a round came only every 4 s. From seven eighths of the limit, one now comes every second: none of 1,550 failed, and the longest took 4.1 s.
 
 ## Test
 
-`CatalogHistoryTest.aShortageOfSegmentsTakesTheHistoryOfTheTeamThatHasMostSegments`
+`CatalogHistoryTest.aShortageOfSegmentsTakesTheHistoryOfTheTeamThatHasMostSegments` and
+`StorageProtocolTest.expiresHistoryEverySecondOnlyDuringAnUrgentShortage`

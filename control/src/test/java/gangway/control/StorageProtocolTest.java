@@ -15,6 +15,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogChunk;
 import gangway.control.catalog.FileId;
+import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.RetainedWrite;
@@ -29,6 +30,7 @@ import gangway.control.manager.ManagerController;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.RecoveryPins;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.Timeouts;
@@ -54,6 +56,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -75,6 +78,29 @@ final class StorageProtocolTest {
         IntStream.range(0, 3).forEach(this::startWorker);
         coordinator = fixture.startCoordinator("coordinator");
         coordinator.createTeam("a", TeamOptions.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 12", "true, 6"})
+    void expiresHistoryEverySecondOnlyDuringAnUrgentShortage(boolean isUrgent, int remainingTableCount) {
+        commitChanges(List.of(new CatalogChange.ProposeCommitTime(fixture.getNowMillis() * 1000, 0)), List.of());
+        createTables(16);
+        LongStream.rangeClosed(1, 16)
+                .forEach(tableId -> commitChanges(List.of(new CatalogChange.DropRelation(tableId)), List.of()));
+        var worker = getCatalog().getWorker(0);
+
+        for (int second = 0; second < 3; second++) {
+            fixture.sendToManager(
+                    worker.getAddress(),
+                    new ManagerMessage.SpaceShortage(
+                            worker.getName(),
+                            worker.identity().bootId(),
+                            List.of(HistoryExpiry.Resource.SEGMENTS),
+                            isUrgent));
+            fixture.advanceTime(1000);
+        }
+
+        assertThat(getCatalog().history().tables()).hasSize(remainingTableCount);
     }
 
     @Test

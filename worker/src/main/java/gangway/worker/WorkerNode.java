@@ -150,7 +150,11 @@ public final class WorkerNode implements AutoCloseable {
                 config.managers()
                         .forEach(manager -> endpoint.send(
                                 manager,
-                                new ManagerMessage.SpaceShortage(config.name(), identity.bootId(), shortages)));
+                                new ManagerMessage.SpaceShortage(
+                                        config.name(),
+                                        identity.bootId(),
+                                        shortages,
+                                        transfer.getLimit().isNearlyReached())));
             }
         };
         warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);

@@ -4,6 +4,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.HistoryExpiry;
+import gangway.control.protocol.ManagerMessage;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -38,9 +39,9 @@ final class ExpiryScheduler {
         this.executor = executor;
     }
 
-    void onSpaceShortage(List<HistoryExpiry.Resource> resources, long timeMillis) {
-        if (timeMillis >= nextShortageAtMillis) {
-            shortages.addAll(resources);
+    void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
+        if (shortage.isUrgent() || timeMillis >= nextShortageAtMillis) {
+            shortages.addAll(shortage.resources());
         }
     }
 

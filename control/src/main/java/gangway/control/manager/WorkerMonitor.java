@@ -102,7 +102,7 @@ final class WorkerMonitor {
     void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
         Worker worker = context.state.findWorker(shortage.workerName());
         if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
-            expiry.onSpaceShortage(shortage.resources(), timeMillis);
+            expiry.onSpaceShortage(shortage, timeMillis);
         }
     }
 

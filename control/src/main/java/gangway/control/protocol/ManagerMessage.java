@@ -116,8 +116,12 @@ public sealed interface ManagerMessage
         }
     }
 
-    /** A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history. */
-    record SpaceShortage(String workerName, long bootId, List<HistoryExpiry.Resource> resources)
+    /**
+     * A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history.
+     *
+     * @param isUrgent whether writes are about to wait, so that the leader does not wait for the effect of its previous round
+     */
+    record SpaceShortage(String workerName, long bootId, List<HistoryExpiry.Resource> resources, boolean isUrgent)
             implements ManagerMessage {}
 
     /**

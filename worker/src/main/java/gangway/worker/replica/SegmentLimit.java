@@ -68,6 +68,10 @@ public final class SegmentLimit {
                 .toList();
     }
 
+    public boolean isNearlyReached() {
+        return store.countSegments() > maxCount * 7 / 8;
+    }
+
     /** Returns whether {@link #checkCapacity} caused {@code failure}, on this worker or on a peer. */
     public static boolean isRefusal(Throwable failure) {
         return Throwables.getRootCause(failure) instanceof SqlException exception
