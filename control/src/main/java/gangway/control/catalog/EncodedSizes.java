@@ -68,7 +68,9 @@ public final class EncodedSizes {
                 .flatMap(List::stream)
                 .mapToLong(write -> RECORD_BYTES + (long) Long.BYTES * write.shardBitmap().length)
                 .sum();
-        return RECORD_BYTES * group.shards().size() + Long.BYTES * missingFileCount + retainedBytes;
+        return RECORD_BYTES * group.shards().size()
+                + Long.BYTES * (missingFileCount + group.chosenTableIds().size())
+                + retainedBytes;
     }
 
     static long estimateView(ViewDefinition view) {

@@ -59,7 +59,7 @@ final class GroupsDraft {
                 group.shards().size(),
                 table.name(),
                 table.getShardCount());
-        groups.put(group.id(), group.addTable(create.hasDefaultShardCount()));
+        groups.put(group.id(), group.addTable(table.id(), create.hasDefaultShardCount()));
     }
 
     /** Counts a table whose files the group already has. */
@@ -68,8 +68,7 @@ final class GroupsDraft {
     }
 
     void removeTable(Table table) {
-        PlacementGroup group = getGroup(table.groupId());
-        putOrRemoveGroup(group.withTableCount(group.tableCount() - 1));
+        putOrRemoveGroup(getGroup(table.groupId()).removeTable(table.getId()));
     }
 
     void removeGroup(long groupId) {

@@ -3,6 +3,7 @@ package gangway.control.catalog;
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.pcollections.PMap;
 
 /**
@@ -11,23 +12,26 @@ import org.pcollections.PMap;
  *
  * @param retainedWritesByTable the removed files that are still repaired and moved, including those of dropped tables
  * @param hasDefaultShardCount whether one of its tables got its shard count while that was the default
+ * @param chosenTableIds the tables that have joined such a group when its count was no longer the default
  */
 public record PlacementGroup(
         long id,
         int tableCount,
         List<ShardPlacement> shards,
         Map<Long, List<RetainedWrite>> retainedWritesByTable,
-        boolean hasDefaultShardCount) {
+        boolean hasDefaultShardCount,
+        Set<Long> chosenTableIds) {
     static final long REPLICATED_GROUP_ID = 0;
 
     public PlacementGroup {
-        // A snapshot that was stored without this component decodes it as null.
+        // A snapshot that was stored without these components decodes them as null.
         retainedWritesByTable =
                 PersistentMaps.toSortedMap(retainedWritesByTable == null ? Map.of() : retainedWritesByTable);
+        chosenTableIds = PersistentMaps.toSortedSet(chosenTableIds == null ? Set.of() : chosenTableIds);
     }
 
     public PlacementGroup(long id, int tableCount, List<ShardPlacement> shards) {
-        this(id, tableCount, shards, Map.of(), false);
+        this(id, tableCount, shards, Map.of(), false, Set.of());
     }
 
     /** Returns the id of the group that all replicated tables share, or all hashed tables with one shard count. */
@@ -45,20 +49,35 @@ public record PlacementGroup(
     }
 
     PlacementGroup withTableCount(int count) {
-        return new PlacementGroup(id, count, shards, retainedWritesByTable, hasDefaultShardCount);
+        return new PlacementGroup(id, count, shards, retainedWritesByTable, hasDefaultShardCount, chosenTableIds);
     }
 
-    PlacementGroup addTable(boolean isDefault) {
+    PlacementGroup addTable(long tableId, boolean isDefault) {
+        boolean wasDefault = tableCount > 0 && hasDefaultShardCount;
         return new PlacementGroup(
                 id,
                 tableCount + 1,
                 shards,
                 retainedWritesByTable,
-                isDefault || (tableCount > 0 && hasDefaultShardCount));
+                isDefault || wasDefault,
+                wasDefault && !isDefault
+                        ? PersistentMaps.toSortedSet(chosenTableIds).plus(tableId)
+                        : chosenTableIds);
+    }
+
+    PlacementGroup removeTable(long tableId) {
+        return new PlacementGroup(
+                id,
+                tableCount - 1,
+                shards,
+                retainedWritesByTable,
+                hasDefaultShardCount,
+                PersistentMaps.toSortedSet(chosenTableIds).minus(tableId));
     }
 
     PlacementGroup withShards(List<ShardPlacement> newShards) {
-        return new PlacementGroup(id, tableCount, newShards, retainedWritesByTable, hasDefaultShardCount);
+        return new PlacementGroup(
+                id, tableCount, newShards, retainedWritesByTable, hasDefaultShardCount, chosenTableIds);
     }
 
     List<RetainedWrite> getRetainedWrites(long tableId) {
@@ -72,6 +91,7 @@ public record PlacementGroup(
                 tableCount,
                 shards,
                 writes.isEmpty() ? retained.minus(tableId) : retained.plus(tableId, writes),
-                hasDefaultShardCount);
+                hasDefaultShardCount,
+                chosenTableIds);
     }
 }

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import gangway.plan.catalog.Distribution;
@@ -57,7 +59,11 @@ public final class ShardCountPolicy {
             return Map.of();
         }
         List<Table> tables = catalog.tables().values().stream()
-                .filter(table -> groupIds.contains(table.groupId()) && needsMoreShards(table))
+                .filter(table -> groupIds.contains(table.groupId())
+                        && !requireNonNull(catalog.groups().get(table.groupId()))
+                                .chosenTableIds()
+                                .contains(table.getId())
+                        && needsMoreShards(table))
                 .toList();
         if (tables.stream().anyMatch(table -> table.findActiveLayoutChange() != null)) {
             return Map.of();
