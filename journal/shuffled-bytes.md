@@ -56,7 +56,8 @@ All of them. The optimizer prices the network only if the workers advertise diff
 
 On 4 workers, the plans of `telecom_close.py` (17 templates), TPC-H (22) and TPC-DS (84 statements) were compared with and without the key shuffle, the bound and the
 [parallel windows](parallel-windows.md). None of them uses one. With the network's price, 9 plans changed, and their CPU times stayed within 5 ms or fell. One sends more: TPC-H 18 now broadcasts 12 MB,
-because the 57 rows that it used to shuffle are estimated at 500,000.
+because the 57 rows that it used to shuffle are estimated at 500,000. The price also favors larger broadcasts. On 8 workers with 48 MB of query memory, an anti join then sent 63 instead of 238 MB, but spilled 305 MB
+and took twice the CPU time. The optimizer does not know the memory.
 
 ## Not built
 
