@@ -4,7 +4,6 @@ import gangway.columnar.DataType;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.PastTable;
-import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.Determinism;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
@@ -21,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Parameters, and stable calls without a column such as {@code now()}, have become constants.
  *
  * @param scannedShards a bitmap for each scan
- * @param tables those whose present rows it scans
+ * @param tableIds the tables whose present rows it scans; their definitions are part of their versions
  */
 public record PlanIdentity(
         List<PlanNode> stageRoots,
         List<Partitioning> stageOutputs,
         List<long[]> scannedShards,
-        List<TableDefinition> tables,
+        List<Long> tableIds,
         List<PastTable> pastTables) {
     /** Returns null for a write, and for a read whose answer depends on more than that. */
     static @Nullable PlanIdentity tryCreate(BoundPlan plan, List<PastTable> pastTables) {
@@ -61,9 +60,8 @@ public record PlanIdentity(
                 outputs,
                 scans.stream().map(scan -> scan.shards().toLongArray()).toList(),
                 scans.stream()
-                        .map(scan -> scan.template().table())
-                        .filter(table -> pastTables.stream()
-                                .noneMatch(past -> past.definition().id() == table.id()))
+                        .map(scan -> scan.template().table().id())
+                        .filter(tableId -> !PastTable.isPastTableId(tableId))
                         .toList(),
                 pastTables);
         return identity.classifyDeterminism() == Determinism.VOLATILE

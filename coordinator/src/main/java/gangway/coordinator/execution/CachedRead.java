@@ -8,7 +8,6 @@ import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cache.ResultKey;
 import gangway.coordinator.cache.TableVersion;
 import gangway.plan.catalog.PastTable;
-import gangway.plan.catalog.TableDefinition;
 import gangway.planner.BoundQuery;
 import gangway.planner.PlanIdentity;
 import gangway.transport.NodeAddress;
@@ -74,9 +73,9 @@ final class CachedRead {
         Catalog base = specification.transaction().selectBase(committedCatalog);
         Catalog visible = specification.applyTransaction(committedCatalog);
         List<TableVersion> tableVersions = new ArrayList<>();
-        for (TableDefinition definition : plan.tables()) {
-            Table table = base.tables().get(definition.id());
-            if (table == null || !isSameInstance(table, visible.tables().get(definition.id()))) {
+        for (long tableId : plan.tableIds()) {
+            Table table = base.tables().get(tableId);
+            if (table == null || !isSameInstance(table, visible.tables().get(tableId))) {
                 return null;
             }
             tableVersions.add(TableVersion.fromTable(table, epochId));
