@@ -134,6 +134,20 @@ class HistoryInteractionTest extends ClientTestBase {
         client.assertRows("TABLE inspected", "1");
     }
 
+    @Test
+    void roundsNoValueOfAConvertedColumnInAView() throws Exception {
+        client.execute(
+                "CREATE TABLE rates AS SELECT 150 AS widened, 2.5 AS narrowed",
+                "CREATE SNAPSHOT old_types FOR TABLE rates",
+                "ALTER TABLE rates ALTER widened TYPE numeric(3, 1) USING widened / 100.0, ALTER narrowed TYPE int",
+                "SET gangway.snapshot = old_types",
+                "CREATE VIEW all_rates AS TABLE rates",
+                "CREATE VIEW outer_rates AS TABLE all_rates");
+
+        otherClient.assertRows("TABLE outer_rates", "1.5|3");
+        client.assertRows("TABLE outer_rates", "150|2.5");
+    }
+
     /** Returns the path of the result. */
     private static String submitQuery(String user, String body) throws Exception {
         return "/v1/queries/%s/result"

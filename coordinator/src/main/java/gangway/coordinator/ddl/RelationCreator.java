@@ -130,7 +130,7 @@ public final class RelationCreator {
     }
 
     String createView(SchemaStatement.CreateView statement) {
-        AnalyzedQuery query = queries.analyzeQuery(statement.query().text(), List.of());
+        AnalyzedQuery query = queries.analyzeViewQuery(statement.query().text());
         if (!query.prepared().getParameterTypes().isEmpty()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }

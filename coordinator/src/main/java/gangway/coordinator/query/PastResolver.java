@@ -40,7 +40,17 @@ public record PastResolver(
         SessionState session,
         CatalogView view,
         EvaluationContext context,
-        @Nullable List<@Nullable Object> parameters) implements RelationResolver {
+        @Nullable List<@Nullable Object> parameters,
+        boolean usesSnapshotSetting)
+        implements RelationResolver {
+    public PastResolver(
+            SessionState session,
+            CatalogView view,
+            EvaluationContext context,
+            @Nullable List<@Nullable Object> parameters) {
+        this(session, view, context, parameters, /* usesSnapshotSetting= */ true);
+    }
+
     @Override
     public boolean hasSchema(String schema) {
         return view.hasSchema(schema);
@@ -53,7 +63,7 @@ public record PastResolver(
 
     @Override
     public @Nullable ReadPoint findDefaultPoint() {
-        String name = view.findSnapshotName();
+        String name = usesSnapshotSetting ? view.findSnapshotName() : null;
         return name == null ? null : new ReadPoint.Snapshot(name, /* isRequired= */ false);
     }
 

@@ -71,6 +71,15 @@ public final class QueryRunner {
         return new PastResolver(session, view, createContext(view), null);
     }
 
+    /** A view takes its columns and dependencies from the present tables, whatever {@code gangway.snapshot} is. */
+    public AnalyzedQuery analyzeViewQuery(String sql) {
+        return retryWithFreshCatalog(view -> analyzeQuery(
+                sql,
+                List.of(),
+                null,
+                new PastResolver(session, view, createContext(view), null, /* usesSnapshotSetting= */ false)));
+    }
+
     public AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes) {
         return analyzeQuery(sql, parameterTypes, null);
     }

@@ -46,6 +46,9 @@ final class AnalysisContext {
     @Nullable
     ReadPoint viewPoint;
 
+    /** The columns of past tables that views have read so far, and whose types differ from the present ones. */
+    int convertedColumnCount;
+
     boolean hasCompositeValue;
     boolean hasDroppedColumn;
 

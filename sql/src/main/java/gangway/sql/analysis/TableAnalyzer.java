@@ -152,9 +152,14 @@ final class TableAnalyzer {
                     relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
         } else {
             // A past version has the present names, but may have other column ids.
-            relation.columns()
-                    .forEach(column -> Field.selectByName(current.fields(), column.name())
-                            .forEach(field -> fieldsById.put(column.id(), field)));
+            for (ColumnDefinition column : relation.columns()) {
+                for (Field field : Field.selectByName(current.fields(), column.name())) {
+                    fieldsById.put(column.id(), field);
+                    if (field.value().type().getOid() != column.type().getOid()) {
+                        context.convertedColumnCount++;
+                    }
+                }
+            }
         }
 
         List<Field> fields = new ArrayList<>();
@@ -224,6 +229,7 @@ final class TableAnalyzer {
     }
 
     private RelationRows expandView(ViewDefinition view) {
+        int convertedColumnCount = context.convertedColumnCount;
         AnalyzedQuery result;
         try {
             // DDL and pg_get_viewdef analyze a view without reading it.
@@ -239,10 +245,14 @@ final class TableAnalyzer {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);
         }
 
+        // A cast to the view's types could round the values that a column had before its conversion.
+        boolean hasPastTypes = context.convertedColumnCount > convertedColumnCount;
         List<Field> fields = Streams.zip(
                         view.columns().stream(),
                         result.fields().stream(),
-                        (column, field) -> new Field(column.name(), restoreType(field.value(), column.type())))
+                        (column, field) -> new Field(
+                                column.name(),
+                                hasPastTypes ? field.value() : restoreType(field.value(), column.type())))
                 .toList();
         int number = scope.block().createItemNumber();
         return new RelationRows(
