@@ -105,6 +105,8 @@ small shard covers a longer period than a block of the one large shard did. A cl
 
 ## Wrong guesses
 
+- **A pause of a second ends a load.** On 400 workers, 500 million rows loaded in 105 s with pauses between their commits. Spreading began after 25 to 50 s, from a part of the rows, and took 31 to 69 s.
+  The rate limit then blocked the correction for up to 11 minutes, with shards of 18 times the mean. A table that has doubled since its last change now waits only 10 s. That has a unit test, and no run at this size.
 - **Tables with the same hottest key belong together.** With four data sets in four schemas of one cluster, each load rewrote the earlier ones, or waited for their rate limits. In two of three
   runs the last data set was not yet spread when the closes began, and changes went on for one to two minutes. Now a likeness counts only inside a schema, and a table whose map suits it is rewritten only for a join that has run.
 - **DuckDB is a safe reference for random plans.** It loses outer rows whose correlated value is NULL if the subquery of `NOT IN` materializes a CTE. PostgreSQL agreed with Gangway in the three cases

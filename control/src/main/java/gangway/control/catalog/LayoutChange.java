@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the catalog version of its request. The tables that share an id are swapped in one commit.
  * @param sourceShards a bitmap of the shards whose rows are copied
+ * @param rowCount the stored rows of the table at the request
  * @param coordinator the name of the coordinator that runs it
  * @param runNumber the number of times that the copy has started. Only the latest run can report progress or swap.
  * @param outcome null while it is pending or running
@@ -18,6 +19,7 @@ public record LayoutChange(
         long id,
         CatalogChange.RequestLayoutChange request,
         long[] sourceShards,
+        long rowCount,
         String coordinator,
         int runNumber,
         Progress progress,
@@ -56,11 +58,12 @@ public record LayoutChange(
     }
 
     LayoutChange startRun(String newCoordinator) {
-        return new LayoutChange(id, request, sourceShards, newCoordinator, runNumber + 1, Progress.INITIAL, null);
+        return new LayoutChange(
+                id, request, sourceShards, rowCount, newCoordinator, runNumber + 1, Progress.INITIAL, null);
     }
 
     LayoutChange withProgress(Progress newProgress) {
-        return new LayoutChange(id, request, sourceShards, coordinator, runNumber, newProgress, null);
+        return new LayoutChange(id, request, sourceShards, rowCount, coordinator, runNumber, newProgress, null);
     }
 
     /** Hot keys are row data, which a finished change must not keep beyond their erasure. */
@@ -75,6 +78,6 @@ public record LayoutChange(
                 request.timeMillis());
         Progress last = new Progress(-1, error == null ? 1 : progress.fraction(), WritePause.NONE, 0, 0);
         return new LayoutChange(
-                id, summary, sourceShards, coordinator, runNumber, last, new Outcome(timeMillis, error));
+                id, summary, sourceShards, rowCount, coordinator, runNumber, last, new Outcome(timeMillis, error));
     }
 }

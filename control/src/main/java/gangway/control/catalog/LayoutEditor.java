@@ -48,6 +48,7 @@ record LayoutEditor(CatalogDraft draft) {
                 draft.version,
                 request,
                 request.source().findShardsToRewrite(request.target()).toLongArray(),
+                table.writes().getRowCount(),
                 request.coordinator(),
                 0,
                 LayoutChange.Progress.INITIAL,

@@ -29,14 +29,18 @@ public final class LayoutRules {
             return true;
         }
         LayoutChange.Outcome outcome = change.outcome();
-        return outcome != null
-                && timeMillis - outcome.timeMillis()
-                        >= Math.clamp(
-                                INTERVAL_TO_DURATION_RATIO
-                                        * (outcome.timeMillis()
-                                                - change.request().timeMillis()),
-                                outcome.error() == null ? MIN_INTERVAL_MILLIS : MIN_INTERVAL_AFTER_FAILURE_MILLIS,
-                                MAX_INTERVAL_MILLIS);
+        if (outcome == null) {
+            return false;
+        }
+        // A layout that was chosen during a load may not suit its end. The copies after each doubling add up to twice
+        // the table.
+        boolean hasDoubled = outcome.error() == null && table.writes().getRowCount() > 2 * change.rowCount();
+        long durationMillis = outcome.timeMillis() - change.request().timeMillis();
+        return timeMillis - outcome.timeMillis()
+                >= Math.clamp(
+                        hasDoubled ? 0 : INTERVAL_TO_DURATION_RATIO * durationMillis,
+                        outcome.error() == null ? MIN_INTERVAL_MILLIS : MIN_INTERVAL_AFTER_FAILURE_MILLIS,
+                        MAX_INTERVAL_MILLIS);
     }
 
     /** Throws unless {@code table} can have the layout {@code target}. */

@@ -11,6 +11,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.LayoutChange;
 import gangway.control.catalog.LayoutChange.WritePause;
+import gangway.control.catalog.LayoutRules;
 import gangway.control.catalog.ShardCountPolicy;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.Worker;
@@ -128,6 +129,20 @@ final class LayoutRunTest {
     }
 
     @Test
+    void allowsAnotherAutomaticChangeSoonAfterATableHasDoubled() {
+        createTable(1, FOUR_SHARDS);
+        runChange(Map.of(1L, SIX_SHARDS), /* isAutomatic= */ true, /* delayMillis= */ 60_000);
+        nowMillis += 10_000;
+
+        insertRows(1, nextWriteId++);
+        assertThat(LayoutRules.allowsAutomaticChange(catalog.getTable(1), nowMillis))
+                .isFalse();
+        insertRows(1, nextWriteId++);
+        assertThat(LayoutRules.allowsAutomaticChange(catalog.getTable(1), nowMillis))
+                .isTrue();
+    }
+
+    @Test
     void keepsTheDefaultShardCountUntilTheClusterHasOutgrownIt() {
         createTable(1, new Distribution.Hashed(List.of(0), 8));
         createTable(2, new Distribution.Hashed(List.of(0), 8));
@@ -155,6 +170,11 @@ final class LayoutRunTest {
     }
 
     private void runChange(Map<Long, Distribution> targets, boolean isAutomatic) {
+        runChange(targets, isAutomatic, /* delayMillis= */ 0);
+    }
+
+    /** The run starts {@code delayMillis} after the request. */
+    private void runChange(Map<Long, Distribution> targets, boolean isAutomatic, long delayMillis) {
         catalog = catalog.applyChanges(targets.entrySet().stream()
                 .map(target -> new CatalogChange.RequestLayoutChange(
                         target.getKey(),
@@ -165,6 +185,7 @@ final class LayoutRunTest {
                         "c",
                         nowMillis))
                 .toList());
+        nowMillis += delayMillis;
         LayoutRun run = new LayoutRun(
                 catalog, targets.keySet().stream().map(catalog::getTable).toList(), "c");
         while (true) {
