@@ -3,14 +3,20 @@ package gangway.planner;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.plan.DistributedPlan;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -99,6 +105,33 @@ class VolatileCallTest {
                     assertThat(exception.getError().hint()).as(sql).isNotEmpty();
                 }
             }
+        }
+    }
+
+    /** A row would have to pass {@code sample} in both scans, so half of the rows would become a quarter. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "consignments s WHERE weight_kg > 0 | 2",
+                "consignments s WHERE random() < 0.5 | 1",
+                "consignments s TABLESAMPLE BERNOULLI (50) WHERE true | 1"
+            })
+    void scansATableTwiceOnlyWithAStableFilter(String sample, int expectedScanCount) throws IOException {
+        String sql = "SELECT s.* FROM " + sample
+                + " AND NOT EXISTS (SELECT FROM scan_events e WHERE e.consignment_id = s.consignment_id AND e.event_type = 'delivery')";
+
+        try (Planner planner = new Planner()) {
+            DistributedPlan plan = FullClose.createCatalog(24, /* scale= */ 1, /* spreadsHotKeys= */ true)
+                    .planQuery(planner, sql);
+
+            long tableId = Iterables.find(
+                            plan.tables(), table -> table.name().name().equals("consignments"))
+                    .id();
+            assertThat(plan.stages())
+                    .flatMap(stage -> PlanNodes.findNodes(stage.root(), PlanNode.TableScan.class))
+                    .filteredOn(scan -> scan.tableId() == tableId)
+                    .hasSize(expectedScanCount);
         }
     }
 
