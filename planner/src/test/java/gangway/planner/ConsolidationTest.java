@@ -57,6 +57,23 @@ class ConsolidationTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "mode() WITHIN GROUP (ORDER BY a) | false",
+                "length(string_agg(a::text, ',')) | true",
+                "cardinality(array_agg(a)) | true",
+                "length(jsonb_agg(a)::text) | true"
+            })
+    void keepsShuffleIfResultsCannotSpill(String value, boolean expectsShuffle) {
+        String sql = "SELECT max(v) FROM (SELECT " + value + " AS v FROM facts GROUP BY b) AS groups";
+
+        assertThat(hasShuffle(planQuery(createCatalog(4, 1_000_000), sql, Set.of(), _ -> 1e9)))
+                .isEqualTo(expectsShuffle);
+    }
+
     @Test
     void keepsPartialAggregationAtTheShards() {
         DistributedPlan plan = planQuery(createCatalog(4, 20_000_000), "SELECT sum(b) FROM facts", Set.of(), _ -> 1e9);

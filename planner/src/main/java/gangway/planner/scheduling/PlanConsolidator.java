@@ -1,6 +1,7 @@
 package gangway.planner.scheduling;
 
 import com.google.common.primitives.Ints;
+import gangway.expression.AggregateFunction;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.node.PlanNode;
@@ -102,11 +103,22 @@ final class PlanConsolidator {
                 movedStageIds.set(stageId);
             }
             if (movedStageIds.get(stageId)) {
+                if (concatenatesValues(root)) {
+                    return false;
+                }
                 PlanNodes.findNodes(root, TableScan.class)
                         .forEach(scan -> movedScans.add(plan.scans().get(scan.scanId())));
             }
         }
         return exchangeWork >= minWork && exchangeBytes <= MAX_EXCHANGE_BYTES;
+    }
+
+    /** A concatenation cannot spill, so the results of several workers may not fit in the memory of one. */
+    private static boolean concatenatesValues(PlanNode root) {
+        return PlanNodes.findNodes(root, PlanNode.Aggregate.class).stream()
+                .flatMap(aggregate -> aggregate.calls().stream())
+                .anyMatch(call -> call.function() == AggregateFunction.STRING_AGG
+                        || call.function() == AggregateFunction.ARRAY_AGG);
     }
 
     private boolean holdsEnoughRows(int worker) {
