@@ -394,6 +394,30 @@ class ResultCacheTest {
     }
 
     @Test
+    void openCursorsRetainNeitherEntriesNorAggregateStates() throws Exception {
+        // The states of each run have about 700 KB, and its result has one row.
+        String sql = "SELECT owner, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
+        executeSql(
+                first,
+                "INSERT INTO sales (id, owner) SELECT n, md5((n % 5000)::text) FROM generate_series(1, 100000) n");
+        queryRows(first, sql);
+        for (int round = 0; round < 10; round++) {
+            executeSql(second, "INSERT INTO sales (id, owner) VALUES (1, 'cy')");
+            executeSql(first, "DECLARE miss%s CURSOR WITH HOLD FOR %s".formatted(round, sql));
+        }
+        executeSql(first, "DECLARE hit CURSOR WITH HOLD FOR " + sql);
+        assertThat(readLastTicket(first, "cache_hit")).isEqualTo("t");
+        executeSql(second, "VACUUM sales");
+        waitUntilAsserted(() ->
+                assertThat(nodes.countLiveObjects("coordinator-0", ENTRY_CLASS)).isZero());
+
+        long bytesWithCursors = nodes.countLiveBytes("coordinator-0", "[B");
+        executeSql(first, "CLOSE ALL");
+        assertThat(bytesWithCursors - nodes.countLiveBytes("coordinator-0", "[B"))
+                .isLessThan(2 << 20);
+    }
+
+    @Test
     void pausedCoordinatorCostsOnlyAMiss() throws Exception {
         assertMiss(second, SUM_SQL, "100");
         nodes.pauseNode("coordinator-1");

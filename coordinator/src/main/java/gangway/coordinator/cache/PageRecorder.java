@@ -33,6 +33,11 @@ public final class PageRecorder implements AutoCloseable {
         pages.addAll(newPages);
     }
 
+    /** Returns the recorded pages, or null if some are missing. */
+    public synchronized @Nullable List<byte[]> findPages() {
+        return pages == null ? null : List.copyOf(pages);
+    }
+
     /** Returns the recorded rows, or null if some are missing. */
     public synchronized @Nullable CachedResult createResult(List<TableVersion> versions) {
         return pages == null ? null : new CachedResult(versions, List.copyOf(pages), rowCount, null);

@@ -204,7 +204,8 @@ final class Attempt {
         if (!isEnded
                 && tracker.onReport(
                         report.workerIndex(), report.splitIndex(), report.isConfirmation(), findCause(report))) {
-            reports.add(report);
+            SplitRun.OutputRecording recording = run == null ? null : run.recording();
+            reports.add(recording == null ? report : recording.extractOutputs(report));
             recordDelay(report);
             addSample(report);
             if (report.failure() == null && relay.hasOpenStream(report.workerIndex())) {

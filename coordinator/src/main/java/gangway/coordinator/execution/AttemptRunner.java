@@ -239,7 +239,7 @@ final class AttemptRunner implements Attempt.Listener {
                 statement.getPlans().recordCpuTime(statistics.getCpuNanos());
             }
             if (failure == null && caching != null) {
-                failure = caching.storeResult(result.reports());
+                failure = caching.storeResult();
             } else if (failure == null && writeNode != null) {
                 write = WriteResult.fromReports(
                         statement.getSpecification(),

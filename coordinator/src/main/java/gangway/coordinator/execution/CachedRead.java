@@ -27,7 +27,7 @@ final class CachedRead {
     /** The versions that the latest grant reads, or null if its result must not be cached. */
     private @Nullable List<TableVersion> versions;
 
-    /** What the cache had at the latest grant, possibly of other versions. */
+    /** What the cache had at the latest grant, possibly of other versions, until an attempt takes it. */
     private @Nullable CachedResult entry;
 
     private CachedRead(ExecutionServices services, QuerySpecification specification, PlanIdentity plan) {
@@ -55,8 +55,11 @@ final class CachedRead {
     @Nullable
     CachedResult findResult(Catalog committedCatalog, long epochId) {
         versions = findVersions(committedCatalog, epochId);
-        entry = versions == null ? null : cache.findResult(key, versions, peers);
-        return entry != null && entry.versions().equals(versions) && !cache.isVerifying() ? entry : null;
+        CachedResult found = versions == null ? null : cache.findResult(key, versions, peers);
+        boolean isHit = found != null && found.versions().equals(versions) && !cache.isVerifying();
+        // This object lasts as long as a cursor, which must not keep an evicted entry.
+        entry = isHit ? null : found;
+        return isHit ? found : null;
     }
 
     /** Returns null unless the result of an attempt on the catalog of the latest {@link #findResult} may be cached. */

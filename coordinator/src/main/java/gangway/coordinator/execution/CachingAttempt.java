@@ -3,6 +3,7 @@ package gangway.coordinator.execution;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.query.FailureCause;
+import gangway.coordinator.cache.AggregateStates;
 import gangway.coordinator.cache.CachedResult;
 import gangway.coordinator.cache.PageRecorder;
 import gangway.coordinator.cache.ResultCache;
@@ -13,7 +14,6 @@ import gangway.coordinator.result.ResultSpool;
 import gangway.plan.node.Determinism;
 import gangway.planner.PlanIdentity;
 import gangway.planner.split.AppendablePlan;
-import gangway.rpc.query.QueryReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,7 @@ final class CachingAttempt implements AutoCloseable {
     private final @Nullable CachedResult entry;
     private final boolean isRepeat;
     private final PageRecorder recorder;
+    private final PageRecorder stateRecorder;
     private @Nullable IncrementalAggregation aggregation;
     private boolean isIncremental;
 
@@ -50,6 +51,7 @@ final class CachingAttempt implements AutoCloseable {
         this.entry = entry;
         this.isRepeat = isRepeat;
         recorder = cache.openRecorder(key);
+        stateRecorder = cache.openRecorder(key);
     }
 
     /** Returns what the attempt runs next in place of {@code wholePlan}. */
@@ -62,8 +64,8 @@ final class CachingAttempt implements AutoCloseable {
         if (appendable == null) {
             return wholePlan;
         }
-        aggregation =
-                new IncrementalAggregation(appendable, wholePlan.readCatalog(), cache.getMaxResultBytes(), isRepeat);
+        aggregation = new IncrementalAggregation(
+                appendable, wholePlan.readCatalog(), stateRecorder, cache.getMaxResultBytes(), isRepeat);
         if (entry != null && cache.isVerifying()) {
             trialRecorder = cache.openRecorder(key);
             trialSpool = spoolFactory.get();
@@ -87,9 +89,10 @@ final class CachingAttempt implements AutoCloseable {
 
     /** Stores the result of an attempt that has succeeded. Returns the failure of its verification, or null. */
     @Nullable
-    FailureCause storeResult(List<QueryReport> reports) {
+    FailureCause storeResult() {
         CachedResult result = recorder.createResult(versions);
         CachedResult expected = findExpectedResult();
+        AggregateStates states = aggregation == null ? null : aggregation.collectStates();
         close();
         if (result == null) {
             return null;
@@ -102,13 +105,14 @@ final class CachingAttempt implements AutoCloseable {
                     "the cached result of %s rows differs from the computed one of %s rows"
                             .formatted(expected.rowCount(), result.rowCount())));
         }
-        cache.storeResult(key, result.withStates(aggregation == null ? null : aggregation.collectStates(reports)));
+        cache.storeResult(key, result.withStates(states));
         return null;
     }
 
     @Override
     public void close() {
         recorder.close();
+        stateRecorder.close();
         if (trialRecorder != null && trialSpool != null) {
             trialRecorder.close();
             trialSpool.close();

@@ -5,14 +5,13 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.SegmentMark;
 import gangway.coordinator.cache.AggregateStates;
 import gangway.coordinator.cache.CachedResult;
+import gangway.coordinator.cache.PageRecorder;
 import gangway.coordinator.cache.TableVersion;
 import gangway.coordinator.result.ResultSpool;
 import gangway.planner.split.AppendablePlan;
-import gangway.rpc.query.QueryReport;
-import gangway.rpc.query.TaskReport;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the aggregate states of one attempt, and continues those of an earlier run after an append. See journal/result-cache.md. */
@@ -26,16 +25,22 @@ final class IncrementalAggregation {
     private final Catalog catalog;
     private final String stageDigest;
     private final SplitRun.OutputRecording recording;
+    private final PageRecorder recorder;
+    private final AtomicInteger recordedTaskCount = new AtomicInteger();
 
-    /** {@code maxBytes} bounds the states of all tasks. */
-    IncrementalAggregation(AppendablePlan plan, Catalog catalog, long maxBytes, boolean isRepeat) {
+    /** {@code maxBytes} bounds the states of all tasks. They go to {@code recorder}, which the caller closes. */
+    IncrementalAggregation(
+            AppendablePlan plan, Catalog catalog, PageRecorder recorder, long maxBytes, boolean isRepeat) {
+        this.recorder = recorder;
         this.plan = plan;
         this.catalog = catalog;
         stageDigest = AggregateStates.digestStages(plan.listDefiningRoots());
         int taskCount = plan.stage().workers().length;
         long affordableBytes = MIN_TASK_BYTES + plan.estimateCpuNanos() / CPU_NANOS_PER_BYTE / taskCount;
         recording = new SplitRun.OutputRecording(
-                plan.stage().id(), Math.min(maxBytes / taskCount, isRepeat ? maxBytes : affordableBytes));
+                plan.stage().id(),
+                Math.min(maxBytes / taskCount, isRepeat ? maxBytes : affordableBytes),
+                this::addTaskOutput);
     }
 
     SplitRun addRecording(SplitRun run) {
@@ -63,20 +68,16 @@ final class IncrementalAggregation {
 
     /** Returns null unless each task of the recorded stage has returned its whole output. */
     @Nullable
-    AggregateStates collectStates(List<QueryReport> reports) {
-        List<byte[]> pages = new ArrayList<>();
-        int taskCount = 0;
-        for (QueryReport report : reports) {
-            for (TaskReport task : report.tasks()) {
-                if (task.outputPages() != null) {
-                    pages.addAll(task.outputPages());
-                    taskCount++;
-                }
-            }
-        }
-        return taskCount == plan.stage().workers().length
+    AggregateStates collectStates() {
+        List<byte[]> pages = recorder.findPages();
+        return pages != null && recordedTaskCount.get() == plan.stage().workers().length
                 ? new AggregateStates(stageDigest, SegmentMark.fromTable(catalog.getTable(plan.tableId())), pages)
                 : null;
+    }
+
+    private void addTaskOutput(List<byte[]> pages) {
+        recorder.addPages(pages, /* newRowCount= */ 0);
+        recordedTaskCount.incrementAndGet();
     }
 
     private long countRows(Catalog version) {

@@ -27,4 +27,18 @@ public record QueryReport(
         @Nullable StreamData resultTail,
         long elapsedNanos,
         long backlogNanos)
-        implements BulkMessage {}
+        implements BulkMessage {
+    public QueryReport withoutOutputPages() {
+        return new QueryReport(
+                grantIndex,
+                workerIndex,
+                splitIndex,
+                isConfirmation,
+                failure,
+                peakThreadCount,
+                tasks.stream().map(TaskReport::withoutOutputPages).toList(),
+                resultTail,
+                elapsedNanos,
+                backlogNanos);
+    }
+}

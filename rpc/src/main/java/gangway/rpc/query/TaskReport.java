@@ -29,6 +29,21 @@ public record TaskReport(
         @Nullable Write write,
         List<OperatorStatistics> operators,
         @Nullable List<byte[]> outputPages) {
+    TaskReport withoutOutputPages() {
+        return new TaskReport(
+                stageId,
+                driverCount,
+                cpuNanos,
+                elapsedNanos,
+                scannedRowCount,
+                outputRowCount,
+                outputBytes,
+                spilledBytes,
+                scans,
+                write,
+                operators,
+                null);
+    }
 
     /**
      * The files of one table writer, and the statistics of their rows by column id.
