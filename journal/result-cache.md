@@ -72,5 +72,5 @@ It is under 2% for statements that average 15 ms or more, and an estimated 0.6% 
 | Guess | What refuted it |
 | --- | --- |
 | A run over 1% of the rows can keep the plan's thread counts. | It cost 17 to 30% of the whole run on 10 million rows, and each further driver emitted its own groups. Its tasks are now scaled by their share of the rows. The table above is from a larger table and warmer workers, so it does not isolate that gain. |
-| Every plan with a partial aggregation has an exchange after it. | A plan on one worker is fused into one stage. The first tests ran on two workers, and passed their comparisons without ever continuing an entry. They now count the scanned rows. |
+| Every plan with a partial aggregation has an exchange after it. | A plan on one worker is fused into one stage. On two workers, the tests that compare answers passed without ever continuing an entry; only the one that counts scanned rows failed. |
 | The digest of the table definitions is the main cost of a miss. | The key had 40% of the cache's samples in a profile, but leaving the definitions out (c0d1d313) changed the total only within the noise. |
