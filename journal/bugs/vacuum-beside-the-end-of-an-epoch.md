@@ -16,8 +16,9 @@ files into an ended epoch.
 
 ## Fix
 
-It erases and marks again while an ended epoch has a marked file, or a layout change has swapped in its copy. Repeating it after every
-end of an epoch was simpler, but would erase a table that is dropped after its rewrite.
+It rewrites the table once more if a layout change has swapped in its copy, and finally erases the history again if an ended epoch has
+a marked file. The first fix repeated the whole statement until no epoch had ended, which never finished beside repeated `DROP COLUMN`
+(`CompactionTest.finishesAVacuumWhileColumnsAreDroppedRepeatedly`).
 
 ## Test
 

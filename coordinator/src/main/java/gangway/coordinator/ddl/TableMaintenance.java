@@ -23,9 +23,10 @@ import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
@@ -145,49 +146,64 @@ final class TableMaintenance {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
-        List<Long> tableIds = Lists.transform(tables, TableDefinition::id);
-        while (!tableIds.isEmpty() || !droppedTableIds.isEmpty()) {
-            Catalog marked = markTables(tableIds, droppedTableIds, isFull);
-            List<Long> repeatedIds = new ArrayList<>();
-            for (Table table : Maps.filterKeys(marked.tables(), Set.copyOf(tableIds)::contains)
-                    .values()) {
-                new RewriteWait(controlPlane, session.getCancellation(), table.getId(), table.rewriteMarks())
-                        .awaitRewrite();
-                if (hasEscapedRewrite(table, marked.history().clock().timeMicros())) {
-                    repeatedIds.add(table.getId());
-                }
-            }
-            Predicate<Long> exists = controlPlane.getCatalog().tables()::containsKey;
-            tableIds = repeatedIds.stream().filter(exists).toList();
-            droppedTableIds = repeatedIds.stream().filter(exists.negate()).toList();
+        Map<Long, Table> markedTables = new TreeMap<>();
+        List<Long> copiedIds =
+                rewriteTables(Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
+        // A copy that starts later has none of the deleted rows, so one repetition suffices.
+        if (!copiedIds.isEmpty()) {
+            rewriteTables(copiedIds, List.of(), isFull, markedTables);
+        }
+        List<CatalogChange> erasures = markedTables.values().stream()
+                .filter(this::hasMarkedHistory)
+                .<CatalogChange>map(table -> new CatalogChange.EraseHistory(table.getId()))
+                .toList();
+        if (!erasures.isEmpty()) {
+            session.getCancellation().awaitFuture(controlPlane.commitTransaction(erasures, List.of()));
         }
     }
 
-    private Catalog markTables(List<Long> tableIds, List<Long> droppedTableIds, boolean isFull) {
+    /**
+     * Adds each marked table to {@code markedTables}. Returns those that a layout change has meanwhile replaced by a copy, which has the
+     * rows that were deleted while it ran.
+     */
+    private List<Long> rewriteTables(
+            List<Long> tableIds, List<Long> droppedTableIds, boolean isFull, Map<Long, Table> markedTables) {
         List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
         for (long tableId : tableIds) {
             marks.add(new CatalogChange.EraseHistory(tableId));
             marks.add(new CatalogChange.RequestRewrite(tableId, isFull));
         }
-        return session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+        Catalog catalog = session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+        for (long tableId : tableIds) {
+            Table marked = catalog.tables().get(tableId);
+            if (marked != null) {
+                markedTables.put(tableId, marked);
+                new RewriteWait(controlPlane, session.getCancellation(), tableId, marked.rewriteMarks()).awaitRewrite();
+            }
+        }
+        Catalog latest = controlPlane.getCatalog();
+        return tableIds.stream()
+                .filter(tableId -> {
+                    Table marked = catalog.tables().get(tableId);
+                    Table current = latest.tables().get(tableId);
+                    return marked != null
+                            && current != null
+                            && !Objects.equals(current.layoutChange(), marked.layoutChange())
+                            && latest.history()
+                                            .getHistory(current)
+                                            .epochs()
+                                            .getLast()
+                                            .startMicros()
+                                    > catalog.history().clock().timeMicros();
+                })
+                .toList();
     }
 
-    /**
-     * Returns whether deleted rows of {@code marked} may have outlived its rewrite, because an epoch ended after {@code markMicros}. That
-     * epoch keeps the files that were not yet rewritten, and the copy of a layout change has the rows that were deleted while it ran.
-     */
-    private boolean hasEscapedRewrite(Table marked, long markMicros) {
-        Catalog catalog = controlPlane.getCatalog();
-        TableHistory history = catalog.history().tables().get(marked.getId());
-        if (history == null) {
-            return false;
-        }
-        Table current = catalog.tables().get(marked.getId());
-        boolean mayBeCopied = current != null
-                && history.epochs().getLast().startMicros() > markMicros
-                && !Objects.equals(current.layoutChange(), marked.layoutChange());
-        return mayBeCopied
-                || history.epochs().stream()
+    /** Returns whether an epoch has ended during the rewrite of {@code marked}, and keeps files that it had not yet replaced. */
+    private boolean hasMarkedHistory(Table marked) {
+        TableHistory history = controlPlane.getCatalog().history().tables().get(marked.getId());
+        return history != null
+                && history.epochs().stream()
                         .map(Epoch::table)
                         .anyMatch(ended -> ended != null
                                 && CompactionPolicy.listMarkedShards(ended, marked.rewriteMarks()).length > 0);
