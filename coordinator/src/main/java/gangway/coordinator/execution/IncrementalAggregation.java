@@ -85,7 +85,7 @@ final class IncrementalAggregation {
     }
 
     private boolean isSameOrLater(TableVersion version, TableVersion earlier) {
-        return version.mark().tableId() == plan.tableId() && !version.isPast()
+        return (version.mark().tableId() == plan.tableId() && !version.isPast())
                 ? version.follows(earlier)
                 : version.equals(earlier);
     }
