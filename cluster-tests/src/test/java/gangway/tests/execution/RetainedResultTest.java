@@ -88,6 +88,9 @@ class RetainedResultTest extends ExecutionTestBase {
             ProcessBuilder command =
                     GangwayCommand.prepareGangway("cluster", "start", "--directory", nodes.getDirectory());
             command.environment().put("GANGWAY_ADVERTISE", FaultyProxy.HOST);
+            // To fetch a cached result, coordinator-1 would open a connection to coordinator-0, which bypasses the
+            // proxy.
+            command.environment().put("GANGWAY_RESULT_CACHE_SIZE", "0");
             GangwayCommand.runProcess(command).requireSuccess();
             long ticketId = submitRead(ExecutionCluster.CHECKSUM_SQL);
             waitForSuccess(ticketId);
