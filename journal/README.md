@@ -73,6 +73,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Verify every plan in production](plan-verifier.md)
 - [One definition of "can fail"](failure-risk.md)
 - [Spread hot keys over several shards](hot-keys.md)
+- [Send fewer bytes through exchanges](shuffled-bytes.md)
+- [Compute a window with a huge partition on many tasks](parallel-windows.md)
+- [Keep results on the coordinators, and continue aggregations after appends](result-cache.md)
 
 ## Operators and expressions
 
