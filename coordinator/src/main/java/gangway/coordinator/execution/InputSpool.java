@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps the pages that have left an {@link InputBuffer} in a temporary file, for another attempt. The write can do without them, so
- * the spool closes when it lacks space, or when its disk fails or hangs. Thread-safe, for one appending thread.
+ * the spool closes when it or a result lacks space, or when its disk fails or hangs. Thread-safe, for one appending thread.
  */
 final class InputSpool implements AutoCloseable {
     private static final long WRITE_TIMEOUT_MILLIS = 2_000;
@@ -26,7 +26,7 @@ final class InputSpool implements AutoCloseable {
     private volatile boolean isClosed;
 
     InputSpool(SpoolSpace space, String team) {
-        accounts = space.openAccounts(new ResourceOwner(team, _ -> close()));
+        accounts = space.openOptionalAccounts(new ResourceOwner(team, _ -> close()));
         // The pages are rarely read again, so they take no memory from results.
         accounts.memory().close();
         store = new PageStore(accounts);
@@ -37,14 +37,8 @@ final class InputSpool implements AutoCloseable {
     }
 
     /** Starts to write the page. */
-    void addPage(InputBuffer.Page page) {
-        // The store would take the space from other teams.
-        if (isClosed || !accounts.disk().tryReserve(page.bytes().length)) {
-            close();
-            return;
-        }
-        accounts.disk().release(page.bytes().length);
-        synchronized (this) {
+    synchronized void addPage(InputBuffer.Page page) {
+        if (!isClosed) {
             rowCounts.add(page.rowCount());
             pendingWrites = CompletableFuture.allOf(pendingWrites, store.addPages(List.of(page.bytes()), pages));
         }

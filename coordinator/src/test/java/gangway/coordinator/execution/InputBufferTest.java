@@ -8,6 +8,8 @@ import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.node.quota.ResourceOwner;
+import gangway.node.quota.SharedResource;
 import gangway.node.spool.SpoolSpace;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,6 +81,23 @@ class InputBufferTest {
         assertThat(space.disk().getReservedBytes()).isZero();
         input.closeReader();
         assertThatThrownBy(input.openReader()::readPage).hasMessageContaining("could not keep its input");
+    }
+
+    @Test
+    void releasesSpoolForRequiredSpaceOfTheSameTeam(@TempDir Path directory) {
+        SpoolSpace space = new SpoolSpace(1 << 20, 1 << 20, directory);
+        SharedResource.Account result = space.disk().openAccount(new ResourceOwner("finance", _ -> {}));
+        SharedResource.Account cursor = space.disk().openAccount(new ResourceOwner("finance", _ -> {}));
+        InputBuffer input = startLargeInput(space);
+        countRows(input.openReader());
+        result.reserve(480 << 10);
+        assertThat(input.isReplayable()).isTrue();
+
+        // Together they have 15/16 of the space, which is the most for one team.
+        cursor.reserve(480 << 10);
+
+        assertThat(input.isReplayable()).isFalse();
+        assertThat(space.disk().getReservedBytes()).isEqualTo(960 << 10);
     }
 
     /** The pages have 1 to 100 rows. */

@@ -47,6 +47,7 @@ public final class SharedResource {
     private final Object lock = new Object();
     private final Map<String, TeamAccounts> accountsByTeam = new HashMap<>();
     private final Map<String, Long> priorityBytesByTeam = new HashMap<>();
+    private final Set<Account> optionalAccounts = new LinkedHashSet<>();
     private long reservedBytes;
 
     public SharedResource(Limits limits) {
@@ -58,7 +59,12 @@ public final class SharedResource {
     }
 
     public Account openAccount(ResourceOwner owner) {
-        return new Account(owner);
+        return new Account(owner, /* isOptional= */ false);
+    }
+
+    /** Opens an account whose owner can do without its bytes. It revokes nothing, and is revoked before any team's required request fails. */
+    public Account openOptionalAccount(ResourceOwner owner) {
+        return new Account(owner, /* isOptional= */ true);
     }
 
     public Limits getLimits() {
@@ -101,18 +107,24 @@ public final class SharedResource {
         return accountsByTeam.values().stream()
                 .max(Comparator.comparingLong(team -> team.reservedBytes))
                 .filter(team -> team.reservedBytes > exemptTeamBytes)
-                .map(team -> Collections.max(team.accounts, Comparator.comparingLong(account -> account.heldBytes)))
+                .map(team -> findLargestAccount(team.accounts))
                 .orElse(null);
+    }
+
+    private static Account findLargestAccount(Set<Account> accounts) {
+        return Collections.max(accounts, Comparator.comparingLong(account -> account.heldBytes));
     }
 
     /** The bytes of one owner. A revoked account is closed: it holds nothing, and refuses every request. */
     public final class Account implements AutoCloseable {
         private final ResourceOwner owner;
+        private final boolean isOptional;
         private long heldBytes;
         private boolean isClosed;
 
-        private Account(ResourceOwner owner) {
+        private Account(ResourceOwner owner, boolean isOptional) {
             this.owner = owner;
+            this.isOptional = isOptional;
         }
 
         public boolean tryReserve(long byteCount) {
@@ -159,6 +171,9 @@ public final class SharedResource {
 
         /** Like {@link #tryReserveRequired(long)}, but also returns false if the team already holds over {@code maxTeamBytes}. */
         public boolean tryReserveRequired(long byteCount, long maxTeamBytes) {
+            if (isOptional) {
+                return tryReserve(byteCount);
+            }
             List<Runnable> revocations = new ArrayList<>();
             boolean isReserved;
             synchronized (lock) {
@@ -166,26 +181,25 @@ public final class SharedResource {
                     return false;
                 }
                 checkAccountLimit(heldBytes + byteCount);
-                long exemptTeamBytes = owner.hasPriority() ? 0 : getTeamBytes(owner.team()) + byteCount;
                 // The team that holds most leaves a margin, so that other teams' small requests revoke nothing.
-                boolean exceedsMargin = !owner.hasPriority()
-                        && reservedBytes + byteCount
-                                > Math.max(
-                                        limits.maxAccountBytes(), limits.capacityBytes() - limits.capacityBytes() / 16)
-                        && findRevocableAccount(exemptTeamBytes) == null;
-                if (exceedsMargin || getTeamBytes(owner.team()) > maxTeamBytes) {
-                    return false;
+                long marginStartBytes =
+                        Math.max(limits.maxAccountBytes(), limits.capacityBytes() - limits.capacityBytes() / 16);
+                while (reservedBytes + byteCount > marginStartBytes && !optionalAccounts.isEmpty()) {
+                    revocations.add(findLargestAccount(optionalAccounts).revoke());
                 }
-                while (reservedBytes + byteCount > limits.capacityBytes()) {
+                long exemptTeamBytes = owner.hasPriority() ? 0 : getTeamBytes(owner.team()) + byteCount;
+                boolean exceedsMargin = !owner.hasPriority()
+                        && reservedBytes + byteCount > marginStartBytes
+                        && findRevocableAccount(exemptTeamBytes) == null;
+                boolean isRefused = exceedsMargin || getTeamBytes(owner.team()) > maxTeamBytes;
+                while (!isRefused && reservedBytes + byteCount > limits.capacityBytes()) {
                     Account revoked = findRevocableAccount(exemptTeamBytes);
                     if (revoked == null) {
                         break;
                     }
-                    SqlError error = revoked.createShortageError();
-                    revoked.close();
-                    revocations.add(() -> revoked.owner.onRevoked().accept(error));
+                    revocations.add(revoked.revoke());
                 }
-                isReserved = reservedBytes + byteCount <= limits.capacityBytes();
+                isReserved = !isRefused && reservedBytes + byteCount <= limits.capacityBytes();
                 if (isReserved) {
                     addBytes(byteCount);
                 }
@@ -236,6 +250,13 @@ public final class SharedResource {
             }
         }
 
+        /** Closes the account, and returns the notification of its owner, which must run without the lock. */
+        private Runnable revoke() {
+            SqlError error = createShortageError();
+            close();
+            return () -> owner.onRevoked().accept(error);
+        }
+
         private void checkAccountLimit(long byteCount) {
             if (byteCount > limits.maxAccountBytes()) {
                 throw new SqlException(
@@ -251,6 +272,11 @@ public final class SharedResource {
             reservedBytes += byteCount;
             if (byteCount == 0) {
                 return;
+            }
+            if (isOptional && heldBytes > 0) {
+                optionalAccounts.add(this);
+            } else if (isOptional) {
+                optionalAccounts.remove(this);
             }
             if (owner.hasPriority()) {
                 priorityBytesByTeam.merge(owner.team(), byteCount, Long::sum);

@@ -83,4 +83,10 @@ public record SpoolSpace(SharedResource memory, SharedResource backlog, SharedRe
     public Accounts openAccounts(ResourceOwner owner) {
         return new Accounts(memory.openAccount(owner), backlog.openAccount(owner), disk.openAccount(owner), directory);
     }
+
+    /** Opens accounts for pages that {@code owner} can do without; see {@link SharedResource#openOptionalAccount}. */
+    public Accounts openOptionalAccounts(ResourceOwner owner) {
+        return new Accounts(
+                memory.openAccount(owner), backlog.openAccount(owner), disk.openOptionalAccount(owner), directory);
+    }
 }

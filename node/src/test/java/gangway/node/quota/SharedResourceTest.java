@@ -72,6 +72,22 @@ class SharedResourceTest {
         assertThat(revokedTeams).isEmpty();
     }
 
+    @Test
+    void revokesOptionalAccountFirstAndNothingForIt() {
+        SharedResource.Account optional =
+                resource.openOptionalAccount(new ResourceOwner("sales", _ -> revokedTeams.add("sales")));
+        openAccount("finance").reserve(40 * MIB);
+        openAccount("finance").reserve(25 * MIB);
+        optional.reserve(10 * MIB);
+        assertThat(optional.tryReserveRequired(10 * MIB)).isFalse();
+        assertThat(revokedTeams).isEmpty();
+
+        openAccount("claims").reserve(10 * MIB);
+
+        assertThat(revokedTeams).containsExactly("sales");
+        assertThat(resource.getReservedBytes()).isEqualTo(75 * MIB);
+    }
+
     private SharedResource.Account openAccount(String team) {
         return resource.openAccount(new ResourceOwner(team, _ -> revokedTeams.add(team)));
     }
