@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,25 +32,26 @@ final class RequesterDirectory {
 
     record Announcement(long keyHash) {}
 
+    record Probe() {}
+
     /** The other coordinators that have announced the key, the latest first. */
     record Requesters(List<NodeAddress> addresses) {}
 
     private final RpcEndpoint endpoint;
-    private final ControlPlane controlPlane;
     private final Duration timeout;
     private final Map<Long, List<NodeAddress>> requestersByKeyHash;
     private final RateLimiter refreshLimiter = RateLimiter.create(REFRESHES_PER_SECOND);
-    private volatile List<NodeAddress> members = List.of();
+    private final Set<NodeAddress> members = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
 
-    RequesterDirectory(RpcEndpoint endpoint, ControlPlane controlPlane, long maxKeyCount, Duration timeout) {
+    RequesterDirectory(RpcEndpoint endpoint, long maxKeyCount, Duration timeout) {
         this.endpoint = endpoint;
-        this.controlPlane = controlPlane;
         this.timeout = timeout;
         requestersByKeyHash = CacheBuilder.newBuilder()
                 .maximumSize(maxKeyCount)
                 .<Long, List<NodeAddress>>build()
                 .asMap();
+        endpoint.onRequest(Probe.class, (_, probe) -> CompletableFuture.completedFuture(probe));
         endpoint.onRequest(
                 Announcement.class,
                 (sender, announcement) ->
@@ -55,14 +59,27 @@ final class RequesterDirectory {
     }
 
     /** Asks the managers for the coordinators, unless the last request is recent or unanswered. Does not block. */
-    synchronized void refreshMembers() {
+    synchronized void refreshMembers(ControlPlane controlPlane) {
         if (refresh.isDone() && refreshLimiter.tryAcquire()) {
             refresh = controlPlane
                     .listLiveCoordinators()
-                    .thenAccept(coordinators -> members = coordinators.stream()
+                    .thenAccept(coordinators -> updateMembers(coordinators.stream()
                             .map(coordinator ->
                                     NodeAddress.parse(coordinator.identity().address()))
-                            .toList());
+                            .collect(Collectors.toSet())));
+        }
+    }
+
+    /** Another coordinator becomes a member once it has answered, because the managers also list a paused or unreachable one. */
+    void updateMembers(Set<NodeAddress> liveAddresses) {
+        members.retainAll(liveAddresses);
+        for (NodeAddress address : liveAddresses) {
+            if (address.equals(endpoint.getLocalAddress())) {
+                members.add(address);
+            } else if (!members.contains(address)) {
+                var _ = endpoint.request(address, new Probe(), Probe.class, timeout)
+                        .thenRun(() -> members.add(address));
+            }
         }
     }
 
@@ -89,9 +106,9 @@ final class RequesterDirectory {
         return members.contains(address);
     }
 
-    /** No statement waits for a coordinator that has failed to answer, until the next refresh. */
+    /** No statement waits for a coordinator that has failed to answer, until it answers a probe. */
     void removeMember(NodeAddress address) {
-        members = members.stream().filter(member -> !member.equals(address)).toList();
+        members.remove(address);
     }
 
     /** Of two concurrent requesters one may be forgotten, which costs at most a miss. */

@@ -47,8 +47,7 @@ public final class ResultCache {
         this.controlPlane = controlPlane;
         long directoryBytes = options.capacityBytes() / CAPACITY_DIVISOR;
         store = new ResultStore(options.capacityBytes() - directoryBytes);
-        directory = new RequesterDirectory(
-                endpoint, controlPlane, directoryBytes / RequesterDirectory.ENTRY_BYTES, PEER_TIMEOUT);
+        directory = new RequesterDirectory(endpoint, directoryBytes / RequesterDirectory.ENTRY_BYTES, PEER_TIMEOUT);
         endpoint.onRequest(
                 FetchRequest.class,
                 (_, request) -> CompletableFuture.completedFuture(
@@ -67,7 +66,7 @@ public final class ResultCache {
     public void runMaintenance() {
         if (isEnabled() && controlPlane.getRegistration().isDone()) {
             store.removeErasedResults(controlPlane.getCatalog());
-            directory.refreshMembers();
+            directory.refreshMembers(controlPlane);
         }
     }
 
