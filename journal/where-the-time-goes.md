@@ -7,6 +7,7 @@ close on 400 one-core workers against 0.5.0? How far is it from the limit of tho
 
 **A warm close takes three to five times the limit, and the machines mostly wait.** They are idle for over 40% of it, and moving shuffled rows costs more CPU time
 than all drivers. Six templates send 98% of the bytes. Most workers wait for the few workers that have a hot shard or a slow machine.
+That was the first run. [The second](#the-second-run), after the changes that it led to, has the current ranking.
 
 ## Method
 
@@ -161,3 +162,102 @@ The managers heard every worker throughout, and no answer of the first two close
 - **The send window costs 20% between hosts.** Its three closes took a median of 15.6 s, and those without it 18.8 s. Each of the latter repeated attempts and sent 66 to 100 GB instead of 60. The spread is larger than the difference.
 - **Skew is the largest cause at scale 4**, as a model had it. The machines' differences and the bytes weigh more there. The model holds at scale 25.
 - **Fewer tasks and streams would halve the close.** Main needs 30% less driver time and half the packets of 0.5.0, which mostly leaves more cores idle.
+
+## The second run
+
+The close ran again after hot keys were spread automatically, pages were compressed, plans shuffled less, and [the collapse was fixed](retry-collapse.md). The method is the same, with seed 58417, other machines
+and no result cache. Scale 25 ran 769221c4 and then 32cf35b0's change on top of it. Scale 4 ran 7d466b45 in ten racks, in turns with 0.5.0. Half of the answers at scale 4 and a fifth at scale 25 were compared, and none was wrong. No query failed.
+
+**Scale 25 now takes 34 s instead of 58, which is 1.9 times its limit, and the cores set that limit. Scale 4 has hardly changed, and still mostly waits.**
+
+These machines were quieter: the hypervisor took 3 to 7% of the cores, against 7 to 15%. Some of the gain is theirs. The sort took 0.7, 1.4 and 2.1 s on the fastest, the median and a slow one.
+TCP carried 325 MB/s into the mean machine, for 6.5 CPU seconds per GB. The cluster was held for 35 minutes, or 262 core-hours.
+
+| | Scale 4, fourth close | First run | Scale 25, warm and fully spread | First run |
+|---|---|---|---|---|
+| **Time to finish** | **14.0** | 16.9 | **33.8** | 57.9 |
+| **Limit**, the greater of the next two | **3.7** | 3.4 | **17.5** | 18.4 |
+| Links: bytes sent, at 50 × 325 MB/s | 26 GB: 1.6 | 62 GB: 3.4 | 161 GB: 9.9 | 332 GB: 18.3 |
+| Cores: the warmest drivers' time, and 7.8 s per GB, on the cores not taken | (1,177 + 204) / 378 = 3.7 | 3.4 | (5,451 + 1,256) / 384 = 17.5 | 18.4 |
+| Time over the limit | 3.8 | 5.0 | 1.9 | 3.1 |
+| The limit if plans sent nothing | 3.1 | 2.2 | 14.2 | 11.8 |
+| **Phases: 50% / 90% / last** | | | | |
+| Machines finish loading | 13 / 16 / 23 | 40 / 42 / 46 | 101 / 106 / 109 | 97 / 109 / 160 |
+| Machines have done half of their work in the close | 7.4 / 7.6 / 7.9 | 5.5 / 5.9 / 5.9 | 14.7 / 15.4 / 15.7 | 18.8 / 20.4 / 23.0 |
+| Machines have done 98% of it | 12.9 / 13.2 / 13.3 | 15.1 / 15.5 / 16.4 | 31.8 / 32.2 / 32.6 | 55.4 / 55.8 / 56.1 |
+| Narrow queries end | 5.8 / 10.8 / 13.5 | 4.1 / 9.5 / 16.9 | 8.1 / 23.7 / 32.9 | 9.1 / 25.6 / 56.2 |
+| Medium queries end | 8.6 / 11.7 / 13.5 | 5.5 / 10.1 / 15.3 | 13.0 / 26.4 / 32.9 | 12.3 / 28.0 / 54.7 |
+| Wide queries end | 9.0 / 12.1 / 13.3 | 6.5 / 11.5 / 15.6 | 14.4 / 26.7 / 32.9 | 17.5 / 43.4 / 55.5 |
+| Giant queries end | 12.4 / 13.3 / 14.0 | 14.7 / 15.7 / 16.8 | 28.1 / 32.9 / 33.8 | 48.1 / 56.2 / 57.9 |
+| Long tail of machines, and of queries | 0.1 and 2.6 | 0.9 and 6.8 | 0.4 and 8.6 | 0.3 and 29.1 |
+| **Requests: p50 / p99** | | | | |
+| Narrow | 1.7 / 9.2 | 1.4 / 8.2 | 3.8 / 20.3 | 3.9 / 27.9 |
+| Medium | 4.6 / 11.6 | 3.4 / 9.2 | 8.6 / 24.6 | 8.4 / 31.0 |
+| Wide | 5.6 / 11.5 | 4.2 / 13.9 | 9.8 / 26.1 | 12.7 / 46.6 |
+| Giant | 9.6 / 13.1 | 10.4 / 15.6 | 20.3 / 31.4 | 39.3 / 55.0 |
+| All: planning | 0.04 / 0.63 | 0.05 / 0.65 | 0.03 / 0.34 | 0 / 0.02 |
+| All: admission wait | 1.51 / 9.00 | 1.26 / 7.67 | 3.42 / 20.1 | 3.06 / 24.9 |
+| All: start messages and reports | 0.01 / 0.17 | 0.01 / 0.48 | 0.01 / 0.14 | 0.01 / 0.15 |
+| All: run on the slowest worker | 0.08 / 9.82 | 0.11 / 7.99 | 0.12 / 13.9 | 0.10 / 34.9 |
+| All: result | 0 / 0.06 | 0.02 / 0.26 | 0 / 0.04 | 0.05 / 0.06 |
+| **The 400 cores, until 90% of machines finish** | 5,309 s | 6,230 s | 12,871 s | 22,355 s |
+| Computing: drivers | 23% | 15% | 42% | 19% |
+| Computing: JIT compilers | 9% | 9% | 4% | 1% |
+| Computing: garbage collection | 3% | 3% | 5% | 3% |
+| Sending: I/O threads, with decryption | 3% | 3% | 4% | 4% |
+| Sending, mostly: the workers' system calls | 4% | 5% | 6% | 6% |
+| Sending: tunnels and kernel threads | 10% | 11% | 13% | 14% |
+| Other threads and processes | 2% | 2% | 3% | 2% |
+| Disk: I/O wait, and GB written | 0.1%, 0.1 | 0.1%, 0.4 | 0%, 2.7 | 0.1%, 25 |
+| Taken by the hypervisor | 6% | 12% | 4% | 10% |
+| Idle | 41% | 41% | 21% | 42% |
+| **The 400 workers in that time** | | | | |
+| A driver is runnable | 45% | 37% | 73% | 35% |
+| Waiting for the send window | 0.2% | 12% | 1.5% | 18% |
+| Waiting for a consumer's credit | 0.2% | 14% | 0.5% | 20% |
+| Waiting for input from another worker | 54% | 35% | 25% | 27% |
+| Throttled for memory | 0.1% | 0.2% | 0.2% | 0.1% |
+| No task granted | 0.7% | 2% | 0.2% | 0.1% |
+| Retransmitted packets | 0.3% | 1.6% | 0.6% | 1.2% |
+| CPU seconds of all coordinators, all managers, the busiest manager | 130, 23, 7 | 86, 19, 7 | 205, 43, 10 | 137, 45, 12 |
+| **Why the last were last** | A slower machine: one worker was runnable for 13.2 of the 14.0 s, with the mean's CPU time | Waiting for others | A slower worker was runnable for 31.6 s, and the largest team's giants ended last | More work |
+
+Cells below are the time to finish / p99 / failed attempts.
+
+| Workload | Main | 0.5.0 |
+|---|---|---|
+| Scale 4, cold | 27.5 / 23.7 / 12 | 32.0 / 26.6 / 32 |
+| Second | 13.4 / 8.9 / 0 | 16.5 / 13.2 / 71 |
+| Third | 16.1 / 13.5 / 10 | 16.6 / 14.4 / 48 |
+| Fourth | 14.0 / 11.3 / 60 | 14.4 / 11.9 / 0 |
+| One machine is cut off after 3 s | 15.3 / 12.4 / 223 | 20.2 / 13.6 / 226 |
+| 17 s after that machine's return | **61.0** / 6.8 / 90 | |
+| A rack of five machines is cut off after 3 s | 19.2 / 14.5 / 408 | |
+| Scale 25, cold | 62.8 / 53.9 / 0 | |
+| Three warm closes, with two tables still skewed | 41.8 / 34.2 / 0, 39.9 / 28.3 / 37, 33.5 / 27.5 / 0 | |
+| The second and third after a restart, fully spread | 33.8 / 25.1 / 0, 38.1 / 30.4 / 34 | |
+
+**The target of half of 0.5.0's time at scale 4 is missed again**: main needs 81 to 97% of it. So is the target of 1.3 times the limit at scale 25.
+
+The lost machines stayed silent until the close ended, and no writer ran. Their verdicts came within a second, the last attempt failed 1.7 s later at most, and no healthy worker was marked dead. Against the median warm close, the machine cost 1.09 times the time and 1.10
+times the p99, and the rack 1.37 and 1.29 times. Against the p99 of 6.8 s between them, they cost 1.8 and 2.1 times. Each is a single run.
+
+### What stands in the way now
+
+1. **One slow worker holds up the wide queries.** In each of the six closes at scale 25, one worker was runnable for 93 to 99% of the close, against a mean of 46 to 70%. Its drivers used only 1.2 to 1.6 times the mean's CPU time.
+   It was the last scan of queries for 1,400 to 4,700 s in all, against 20 to 50 s for the mean worker. At scale 4, three workers of one machine left 280 to 350 of the others waiting for input for 3 s. Such a machine is
+   only about 1.6 times slower than the median, so it gets no verdict. Nothing moves a running task, although each shard has two other replicas.
+2. **The drivers' CPU time is the limit, and it has grown**: by 28% at scale 25, and to as much as 0.5.0's at scale 4. Five templates use three quarters of it. `network_activity` alone uses 1,912 s instead of 1,116.
+   Its first stage takes 16.6 s instead of 7.8, to send 444 MB instead of 1,239. The 61 GB that this template saves are worth about 480 s, so on these machines it has lost CPU time.
+3. **Waiting queries fill the teams' limits.** The typical narrow query still waits 1.4 s (3.3 s at scale 25) to run for 30 ms. At scale 25, the largest team ended after 33.5 s and the median one after about 13 s.
+4. **Transport** still takes 23% of the cores at scale 25, although no worker waits for it. `depot_transfer_times` sends most, and as much as before: 50 GB.
+5. **Compilers** need 3,095 s in the cold close at scale 4, and then 880, 625 and 476 s. A restart with loaded data costs 5,300 s in the first close at scale 25.
+6. **Spreading follows a long load too slowly.** It began during the load, took 31 to 69 s and ended 8 s after it, but had counted only a part of the rows. Its rate limit of ten times that duration then kept shards of 18 and 20 times the
+   mean for 8 to 12 minutes. At scale 4 the correction came after 100 s. The skewed closes were no slower than the spread ones, probably because the slow worker hid the hot shard. Since c118486c, a table that has doubled is corrected soon, which has not run on 400 workers.
+
+### Other hard cases
+
+- **A message that is lost on a stale connection costs up to a minute.** After a machine's return, its connections from before the partition failed 86 attempts at once. Four more waited 48 to 60 s for a keep-alive of its workers,
+  probably because a report was lost. The rest of that close ended after about 9 s. Peers answer a keep-alive for a finished grant, but the coordinator sends none.
+- **The rack's death verdicts cost the leader its term.** Its steps took up to 190 ms, and the election 2 s. The other managers' steps took at most 70 ms. The cause was not found.
+- **Verdicts of packet loss** hit 7 to 23 workers in three of the six closes at scale 25, for seconds each. They fail no attempt, but in those closes 90 to 280 queued tickets returned a grant.
