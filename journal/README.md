@@ -33,6 +33,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Split the classes that drive a query and a transaction](query-execution-split.md)
 - [Bound the pages in flight with an adaptive window](send-window.md)
 - [Lose less time to a lost host](machine-loss.md)
+- [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
 - [Place replicas in three racks, and pace their repair](racks.md)
 

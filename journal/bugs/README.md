@@ -464,3 +464,19 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [The soak test read the Raft log at an arbitrary point of its cycle](../soak-sampled-a-sawtooth.md)
 - [The test of upgraded clusters assumed that all workers register together](../upgrade-test-assumed-fixed-placement.md)
 - [View barriers: errors and measurements reveal removed rows](../view-errors-reveal-rows.md)
+- [Keep a chosen shard count that was once the default](chosen-shard-count-outgrown.md)
+- [Keep `string_agg` and `array_agg` distributed on a busy cluster](consolidated-concatenations.md)
+- [The kept input of a COPY failed its team's cursors](copy-spool-fails-cursors.md)
+- [Cursors retained the result cache's aggregate states](cursors-retain-aggregate-states.md)
+- [A dropped column returned in a snapshot's dropped table](dropped-column-returns-in-a-snapshot.md)
+- [A new leader marked every live worker dead](half-open-connections-of-a-follower.md)
+- [Erase hot keys whatever layout changes precede or accompany `VACUUM`](hot-keys-and-vacuum.md)
+- [A paused coordinator delayed the others' reads every second](paused-coordinator-delays-reads.md)
+- [A request id ignored the snapshot](request-id-ignores-the-snapshot.md)
+- [A shortage of segments removed the history with most bytes](segment-shortage-frees-bytes.md)
+- [Check history files in every simulated run, and keep the late worker](simulator-history-and-late-workers.md)
+- [The stored result of a replaced table had other privileges than its read](stored-result-of-a-replaced-table.md)
+- [Two restores of an empty table duplicated every row](two-restores-duplicate-rows.md)
+- [UNDROP and DROP in one transaction made a table unrecoverable](undrop-and-drop-in-one-commit.md)
+- [VACUUM left deleted rows in the history](vacuum-beside-the-end-of-an-epoch.md)
+- [Views rounded the values of converted columns](views-round-converted-columns.md)

@@ -17,7 +17,6 @@ import gangway.tests.faults.workload.ShuffleClose;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
@@ -59,9 +58,8 @@ final class CongestionCommand implements Callable<Integer> {
     @Option(
             names = "--faults",
             split = ",",
-            description =
-                    "Any of ${COMPLETION-CANDIDATES}. Each lasts until its close ends. Default: all but SLOW_LINK.")
-    List<HostFault> faults = List.copyOf(EnumSet.complementOf(EnumSet.of(HostFault.SLOW_LINK)));
+            description = "Any of ${COMPLETION-CANDIDATES}. Each lasts until its close ends. Default: all.")
+    List<HostFault> faults = List.of(HostFault.values());
 
     @Option(names = "--hosts")
     int hostCount = 8;
