@@ -43,7 +43,23 @@ second. Clusters without history (`history_retention = '0'`) and with it alterna
 | Current rows, beside the feed | 13.8, 19.4, 18.6 | 6.2, 11.2, 10.7 |
 
 The snapshot cost 0.8 to 1.1 times the quiet close's CPU time, and the current close has the same median with and without history. The machine's other load
-moves the times to finish by more than a factor of two, so they establish neither the target of 1.2 nor its miss. That needs a quiet machine and the full scale.
+moves the times to finish by more than a factor of two, so they establish neither the target of 1.2 nor its miss.
+
+Commit 323bd9a8 then ran it at scale 1 (seed 73157, 3,000 clients), on three new default clusters with 32 cores and the result cache off. Each ran the closes below in order, with one trace.
+The updates rewrote 1,986,747 rows in 8 to 10 s. Every answer was right, and the feed kept its rates without an error. The host was contended: in the three runs of
+148 to 186 s, the cores waited 276, 597 and 31 s for it.
+
+| Close | Time to finish, s | p99, s | p99 of narrow queries, s | Workers' CPU time, s | Of that, for its queries |
+|---|---|---|---|---|---|
+| Quiet, the third | 8.6, 12.2, 8.1 | 5.4, 8.1, 5.2 | 2.8, 4.6, 3.0 | 170, 203, 178 | 139, 167, 149 |
+| Quiet, the fourth | 8.3, 10.8, 9.3 | 5.2, 7.0, 6.0 | 2.8, 3.9, 3.1 | 176, 198, 195 | 149, 166, 166 |
+| On the snapshot, after the updates | 9.7, 10.7, 8.6 | 6.4, 7.2, 5.7 | 3.6, 4.0, 3.1 | 191, 211, 187 | 161, 177, 156 |
+| On the snapshot, beside the feed | 12.4, 10.8, 10.1 | 7.4, 7.2, 6.4 | 4.4, 4.0, 3.2 | 223, 218, 214 | 161, 160, 160 |
+| Current rows, beside the feed | 11.6, 14.0, 10.8 | 7.6, 9.1, 7.0 | 4.2, 5.1, 3.6 | 237, 259, 232 | 180, 195, 179 |
+
+The median close on the snapshot beside the feed took 1.16 times as long as the fourth quiet close, and 1.26 times as long as the third. **The result is thus near the target of 1.2, and the noise leaves its side open.**
+Against their own fourth closes, the clusters had 1.50, 1.00 and 1.08. The queries need no more CPU time on the snapshot, so the workers' additional 12% are the feed and other work outside them.
+Clusters without history were not run at this scale.
 
 ### Disk
 

@@ -89,7 +89,7 @@ The full close at scale 1 on 24 pinned workers, in seconds. Every answer was che
 | 0.12 | Sixth | | 12.7 / 13.2 / 9.7 |
 
 Each cluster held all four data sets, which made the first policy change layouts during the closes; see below. So these runs do not show whether a hot key costs less
-than a factor of 1.2, and the corrected policy has not been timed on a quiet machine. A load of 11.9 to 13.9 s was spread 2.7 to 5.7 s after its end.
+than a factor of 1.2; [a later run](#one-data-set-for-each-cluster) does. A load of 11.9 to 13.9 s was spread 2.7 to 5.7 s after its end.
 
 The corrected policy was compared with `spread_by = 'none'` in two schemas of one cluster, alternately: 8 workers, 16 shards, scale 0.25, half of the rows in one key. The machine
 was loaded, so the table has the drivers' CPU seconds in the last three of four closes.
@@ -102,6 +102,52 @@ was loaded, so the table has the drivers' CPU seconds in the last three of four 
 
 **Spreading costs about a tenth more CPU time there.** Queries with a filter on time scan more rows, such as 854,000 instead of 679,000 in `incident_search`. The likely cause is that a block of a
 small shard covers a longer period than a block of the one large shard did. A cluster whose replicas already even out the load therefore gains only in the latency of single queries.
+
+### One data set for each cluster
+
+Commit 769221c4 ran the full close at scale 1 with 3,000 clients and seed 71843, on 32 cores with `--pin-workers` and the result cache off. The clients shared the 8 cores of the
+control nodes. The four configurations alternated three times. Each run started a cluster, loaded one data set, waited until no layout change had been unfinished for 3 s, and replayed
+one trace three times. All 216,000 answers were right. During the first run of the first two columns, the machine's cores waited 368 s for the host, and in the others at most 3.3 s.
+
+CPU time is that of the whole worker processes, and the drivers' is `cpu_ms` of `gangway.worker_threads`. All times are seconds.
+
+| | 4 workers | 24 workers | 24, share 0.12 | 24, share 0.5 |
+|---|---|---|---|---|
+| Load | 13.8 / 8.0 / 7.7 | 20.7 / 12.9 / 13.1 | 12.6 / 13.2 / 13.3 | 14.4 / 13.6 / 13.7 |
+| First layout change requested, from the load's end | -5.2 / 0.7 / 1.1 | -5.1 / 1.6 / 1.9 | 1.9 / 1.6 / 1.6 | -6.9 / 1.9 / 1.8 |
+| Last one finished | 2.5 / 2.4 / 2.7 | 3.2 / 5.1 / 5.1 | 5.3 / 5.0 / 5.9 | 4.1 / 7.1 / 5.6 |
+| Tables changed | 3 / 3 / 3 | 3 / 4 / 4 | 4 / 4 / 4 | 3 / 4 / 4 |
+| Close with further changes | None | First / none / none | None | Third / none / none |
+| **First close** | 16.4 / 10.6 / 9.8 | 35.5 / 22.9 / 23.3 | 23.2 / 23.3 / 24.7 | 25.8 / 25.1 / 23.9 |
+| p99 | 10.1 / 7.2 / 6.5 | 29.2 / 17.5 / 18.4 | 18.2 / 18.6 / 18.9 | 19.8 / 19.6 / 19.2 |
+| p99, narrow | 7.0 / 4.5 / 4.6 | 23.0 / 14.1 / 15.0 | 15.8 / 15.5 / 15.8 | 16.4 / 16.0 / 16.3 |
+| p99, medium | 6.8 / 4.2 / 4.3 | 26.2 / 15.7 / 17.0 | 16.5 / 17.1 / 16.7 | 16.5 / 17.1 / 16.2 |
+| p99, wide | 9.7 / 7.3 / 6.5 | 29.5 / 18.1 / 19.0 | 18.4 / 18.8 / 18.8 | 20.3 / 19.9 / 19.3 |
+| p99, giant | 15.4 / 9.8 / 9.1 | 33.7 / 21.4 / 21.6 | 22.4 / 21.2 / 22.8 | 24.7 / 24.3 / 22.8 |
+| Workers' CPU time | 283 / 231 / 223 | 762 / 491 / 510 | 504 / 514 / 528 | 544 / 544 / 528 |
+| The busiest over the mean | 1.07 / 1.03 / 1.01 | 1.06 / 1.03 / 1.05 | 1.10 / 1.03 / 1.05 | 1.10 / 1.09 / 1.03 |
+| **Second close** | 11.7 / 8.0 / 7.5 | 15.8 / 12.2 / 12.0 | 11.6 / 12.2 / 12.7 | 14.2 / 13.3 / 12.2 |
+| **Third close** | 10.8 / 8.1 / 7.1 | 11.7 / 11.0 / 10.1 | 10.8 / 11.0 / 11.6 | 13.6 / 11.8 / 11.1 |
+| p99 | 6.6 / 5.0 / 4.3 | 8.1 / 8.4 / 7.4 | 7.7 / 7.8 / 8.4 | 9.6 / 8.6 / 8.2 |
+| p99, narrow | 3.9 / 2.5 / 2.5 | 5.2 / 5.1 / 4.3 | 5.1 / 5.1 / 5.4 | 6.4 / 5.7 / 5.4 |
+| p99, medium | 4.7 / 3.5 / 2.9 | 7.3 / 7.2 / 6.3 | 7.0 / 6.9 / 8.1 | 7.6 / 7.7 / 7.5 |
+| p99, wide | 6.4 / 5.1 / 4.4 | 8.5 / 8.6 / 7.5 | 7.8 / 7.8 / 8.7 | 9.9 / 8.8 / 8.8 |
+| p99, giant | 9.1 / 6.7 / 5.9 | 10.3 / 9.8 / 8.9 | 9.5 / 9.6 / 9.9 | 12.3 / 10.2 / 9.9 |
+| Workers' CPU time | 197 / 167 / 150 | 259 / 245 / 227 | 243 / 242 / 257 | 281 / 260 / 247 |
+| The busiest over the mean | 1.06 / 1.02 / 1.02 | 1.07 / 1.07 / 1.04 | 1.05 / 1.08 / 1.06 | 1.14 / 1.07 / 1.06 |
+| Drivers' CPU time | 169 / 143 / 127 | 184 / 178 / 163 | 175 / 175 / 185 | 193 / 186 / 177 |
+| The busiest over the mean | 1.05 / 1.03 / 1.03 | 1.03 / 1.09 / 1.04 | 1.05 / 1.07 / 1.06 | 1.36 / 1.05 / 1.07 |
+| Coordinators' CPU time | 20 / 16 / 14 | 21 / 20 / 20 | 21 / 20 / 21 | 22 / 20 / 20 |
+
+**Half of the rows in one key cost a factor of 1.07**, and 12% cost nothing, against the target of 1.2. The share of 2% was not run. Before spreading, 725aa719 took 14.4 / 14.9 / 14.1 s with
+half of the rows in one key and 10.9 / 11.1 / 11.3 s without, on another seed and machine.
+
+**24 workers have 73% of the speed of 4**, against the target of 85%. 725aa719 had 84%, because its four workers took 9.5 / 9.4 / 8.9 s. Balance is not the limit: the 245 CPU seconds
+alone are 10.2 s on 24 cores. They are 78 s more than four workers need, of which 35 s are in the drivers and 43 s outside them. This run did not profile either part.
+
+**Spreading began during the load in 3 of the 12 clusters**, once on an uncontended host. Two of them changed `consignments` and `charge_lines` again during a close. With the share of 0.5, the busiest
+worker's drivers had 1.36 times the mean in all three closes, which made that run the slowest. It precedes the correction after a doubling (c118486c). With that correction,
+one of three clusters of four workers still began 1.8 s before the end of its load, and changed the same two tables during its first close.
 
 ## Wrong guesses
 
