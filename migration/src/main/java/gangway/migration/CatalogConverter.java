@@ -9,6 +9,7 @@ import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogHistory;
 import gangway.control.catalog.ChangeQueue;
+import gangway.control.catalog.ExternalStorage;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.RewriteMarks;
 import gangway.control.catalog.Segment;
@@ -52,7 +53,8 @@ final class CatalogConverter {
                 new ChangeQueue(released.version(), Set.of()),
                 ViewIndex.EMPTY.addViews(views.values()),
                 StorageUsage.fromTables(tables.values()),
-                CatalogHistory.EMPTY);
+                CatalogHistory.EMPTY,
+                ExternalStorage.EMPTY);
     }
 
     private static Table convertTable(gangway.migration.v2.catalog.Table released, PlacementConverter placement) {

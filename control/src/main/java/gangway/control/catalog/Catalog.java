@@ -43,7 +43,8 @@ public record Catalog(
         ChangeQueue tableChanges,
         ViewIndex viewIndex,
         StorageUsage usage,
-        CatalogHistory history)
+        CatalogHistory history,
+        ExternalStorage external)
         implements RelationResolver, DataLayout {
 
     /** The catalog of a new cluster: only the schema {@code public}, which anyone may use but only its owner change. */
@@ -66,7 +67,8 @@ public record Catalog(
             ChangeQueue.EMPTY,
             ViewIndex.EMPTY,
             StorageUsage.EMPTY,
-            CatalogHistory.EMPTY);
+            CatalogHistory.EMPTY,
+            ExternalStorage.EMPTY);
 
     public Catalog {
         schemas = PersistentMaps.toOrderedMap(schemas);
@@ -79,6 +81,7 @@ public record Catalog(
         // A snapshot that was stored without these components decodes them as null.
         usage = usage == null ? StorageUsage.fromTables(tables.values()) : usage;
         history = history == null ? CatalogHistory.EMPTY : history;
+        external = external == null ? ExternalStorage.EMPTY : external;
     }
 
     /**
@@ -99,6 +102,7 @@ public record Catalog(
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
                 case CatalogChange.HistoryChange edit -> new HistoryEditor(draft).applyChange(edit);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
+                case CatalogChange.ExternalChange edit -> draft.external = draft.external.applyChange(edit);
                 case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
                 case CatalogChange.Precondition precondition ->
                     new PreconditionChecker(draft).checkPrecondition(precondition);
@@ -113,7 +117,7 @@ public record Catalog(
     }
 
     /**
-     * Returns the relations of this pinned version with the replicas, teams, users and workers of {@code current}. Those replicas
+     * Returns the relations of this pinned version with the replicas, teams, users, locations and workers of {@code current}. Those replicas
      * also record which of this version's files they lack, because the files are current or retained.
      */
     public Catalog withMembership(Catalog current) {
@@ -141,7 +145,8 @@ public record Catalog(
                 tableChanges,
                 viewIndex,
                 usage,
-                history);
+                history,
+                current.external);
     }
 
     /** Returns this version with other tables and groups, for one statement. */
@@ -160,7 +165,8 @@ public record Catalog(
                 tableChanges,
                 viewIndex,
                 usage,
-                history);
+                history,
+                external);
     }
 
     public Worker getWorker(int workerIndex) {

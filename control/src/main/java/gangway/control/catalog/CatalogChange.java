@@ -28,6 +28,9 @@ public sealed interface CatalogChange {
     /** A change of the commit clock, the history of tables or snapshots. */
     sealed interface HistoryChange extends CatalogChange {}
 
+    /** A change of {@link ExternalStorage}. */
+    sealed interface ExternalChange extends CatalogChange {}
+
     /** A change of teams, users or workers. */
     sealed interface MembershipChange extends CatalogChange {}
 
@@ -282,6 +285,17 @@ public sealed interface CatalogChange {
 
     /** It fails with SQLSTATE 40001 unless the snapshot exists and has {@code owner}. */
     record DropSnapshot(String name, String owner) implements HistoryChange {}
+
+    record CreateLocation(String name, String url, String profile) implements ExternalChange {}
+
+    record DropLocation(String name) implements ExternalChange {}
+
+    /** It fails with SQLSTATE 40001 unless the location exists, and has {@code url} and {@code profile}. */
+    record AlterLocationAttributes(String name, String url, String profile, AttributeChange change)
+            implements ExternalChange {}
+
+    /** Notes that a backup of the version at {@code timeMicros} is complete. */
+    record RecordBackup(long timeMicros) implements ExternalChange {}
 
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
     record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}

@@ -56,7 +56,8 @@ public record CatalogChunk(
                 catalog.tableChanges(),
                 ViewIndex.EMPTY,
                 catalog.usage(),
-                catalog.history().withEntries(Map.of(), Map.of()));
+                catalog.history().withEntries(Map.of(), Map.of()),
+                catalog.external());
         ChunkList list = new ChunkList(base);
         list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
         list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
@@ -94,7 +95,8 @@ public record CatalogChunk(
                                 PersistentMaps.toSortedMap(catalog.history().tables())
                                         .plusAll(histories),
                                 PersistentMaps.toSortedMap(catalog.history().snapshots())
-                                        .plusAll(snapshots)));
+                                        .plusAll(snapshots)),
+                catalog.external());
     }
 
     private static final class ChunkList {

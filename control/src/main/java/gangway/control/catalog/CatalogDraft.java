@@ -18,6 +18,7 @@ final class CatalogDraft {
     final MapDraft<String, Team> teams;
     final MapDraft<String, User> users;
     final HistoryDraft history;
+    ExternalStorage external;
     CatalogChange.RetainFiles retention = CatalogChange.RetainFiles.NONE;
 
     private final Catalog base;
@@ -39,6 +40,7 @@ final class CatalogDraft {
         views = new MapDraft<>(base.views());
         teams = new MapDraft<>(base.teams());
         users = new MapDraft<>(base.users());
+        external = base.external();
         history = new HistoryDraft(this, base);
     }
 
@@ -138,7 +140,8 @@ final class CatalogDraft {
                 tableChanges,
                 viewIndex,
                 usage,
-                newHistory);
+                newHistory,
+                external);
     }
 
     static SqlException createConcurrentDropError(long relationId) {

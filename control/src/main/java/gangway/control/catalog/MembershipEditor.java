@@ -177,6 +177,7 @@ final class MembershipEditor {
         }
         Iterable<ObjectAttributes> objects = Iterables.concat(
                 draft.schemas.asMap().values(),
+                Iterables.transform(draft.external.locations().values(), Location::attributes),
                 Iterables.transform(draft.tables.asMap().values(), Table::attributes),
                 Iterables.transform(draft.views.asMap().values(), View::attributes));
         if (Iterables.any(objects, attributes -> attributes.namesRole(name))) {

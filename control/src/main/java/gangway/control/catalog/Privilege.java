@@ -1,6 +1,6 @@
 package gangway.control.catalog;
 
-/** A privilege on a table or view or, for the last two, on a schema. */
+/** A privilege on a table or view, on a schema, or on a location. */
 public enum Privilege {
     SELECT,
     INSERT,
@@ -9,5 +9,7 @@ public enum Privilege {
     TRUNCATE,
     HISTORY,
     USAGE,
-    CREATE
+    CREATE,
+    READ,
+    WRITE
 }

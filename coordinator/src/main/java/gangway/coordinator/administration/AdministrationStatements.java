@@ -95,6 +95,13 @@ public final class AdministrationStatements {
                 applyChanges(change.isGrant() ? "GRANT" : "REVOKE", PrivilegeChanges.planChanges(view, change));
             case AdministrationStatement.AlterDefaultPrivileges alter ->
                 applyChanges("ALTER DEFAULT PRIVILEGES", PrivilegeChanges.planDefaultChanges(view, alter));
+            case AdministrationStatement.CreateLocation create ->
+                applyAsAdministrator("CREATE LOCATION", LocationChanges.createLocation(create));
+            case AdministrationStatement.DropLocation drop
+            when drop.ifExists() && !catalog.external().locations().containsKey(drop.name()) ->
+                skipDrop("location", drop.name());
+            case AdministrationStatement.DropLocation drop ->
+                applyAsAdministrator("DROP LOCATION", new CatalogChange.DropLocation(drop.name()));
             case AdministrationStatement.DrainNode drain -> drainNode(drain.name());
             case AdministrationStatement.DropNode drop -> dropNode(drop.name());
             case AdministrationStatement.AlterTicket alter -> {

@@ -11,6 +11,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
@@ -78,6 +79,12 @@ final class PrivilegeChanges {
                 changes.add(new CatalogChange.AlterSchemaAttributes(name.getName(), change));
                 addImpliedUsage(name.getName(), grantee);
             }
+            case LOCATION -> {
+                view.getAccess().requireAdministrator("change privileges on a location");
+                Location location = view.getCatalog().external().requireLocation(String.join(".", name.parts()));
+                changes.add(new CatalogChange.AlterLocationAttributes(
+                        location.name(), location.url(), location.profile(), change));
+            }
             case ALL_TABLES_IN_SCHEMA -> {
                 view.requireSchema(name.getName());
                 view.getCatalog()
@@ -107,8 +114,16 @@ final class PrivilegeChanges {
     }
 
     private Set<Privilege> parsePrivileges() {
-        boolean isSchema = statement.target() == PrivilegeTarget.SCHEMA;
-        Set<Privilege> applicablePrivileges = isSchema ? SCHEMA_PRIVILEGES : TABLE_PRIVILEGES;
+        String objectKind = switch (statement.target()) {
+            case SCHEMA -> "schema";
+            case LOCATION -> "location";
+            default -> "table";
+        };
+        Set<Privilege> applicablePrivileges = switch (statement.target()) {
+            case SCHEMA -> SCHEMA_PRIVILEGES;
+            case LOCATION -> EnumSet.of(Privilege.READ, Privilege.WRITE);
+            default -> TABLE_PRIVILEGES;
+        };
         Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
         for (String keyword : statement.privileges()) {
             Set<Privilege> matches = Sets.filter(
@@ -117,7 +132,7 @@ final class PrivilegeChanges {
                             || Ascii.equalsIgnoreCase(keyword, privilege.name()));
             if (matches.isEmpty()) {
                 throw SqlException.createUnsupported(
-                        "privilege %s on a %s".formatted(Ascii.toUpperCase(keyword), isSchema ? "schema" : "table"));
+                        "privilege %s on a %s".formatted(Ascii.toUpperCase(keyword), objectKind));
             }
             privileges.addAll(matches);
         }

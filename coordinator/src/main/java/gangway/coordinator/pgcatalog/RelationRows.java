@@ -319,7 +319,8 @@ final class RelationRows {
             case UPDATE -> "w";
             case DELETE -> "d";
             case TRUNCATE -> "D";
-            case HISTORY -> throw new IllegalArgumentException("PostgreSQL has no letter for HISTORY");
+            case HISTORY, READ, WRITE ->
+                throw new IllegalArgumentException("PostgreSQL has no letter for " + privilege);
             case USAGE -> "U";
             case CREATE -> "C";
         };

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.SnapshotAttributes;
@@ -92,6 +93,10 @@ public record AccessControl(
         if (!hasSchemaPrivilege(schema, privilege)) {
             throw createPrivilegeError("schema " + schema, privilege);
         }
+    }
+
+    public boolean hasLocationPrivilege(Location location, Privilege privilege) {
+        return isGranted(location.attributes(), privilege);
     }
 
     public boolean isOwner(Relation relation) {

@@ -125,6 +125,8 @@ public final class Preconditions {
             // The catalog checks the owners that these name or imply. That of a dropped table can only become the
             // administrator.
             case CatalogChange.CreateSnapshot _, CatalogChange.DropSnapshot _, CatalogChange.EraseHistory _ -> {}
+            case CatalogChange.AlterLocationAttributes alter -> requireNamedTeam(alter.change());
+            case CatalogChange.CreateLocation _, CatalogChange.DropLocation _, CatalogChange.RecordBackup _ -> {}
             case CatalogChange.AlterTeam alter -> requireTeam(alter.name());
             case CatalogChange.SetTeamPaused pause -> requireTeam(pause.name());
             case CatalogChange.AllowSchemaCreation allow -> requireTeam(allow.team());

@@ -51,6 +51,7 @@ public sealed interface AdministrationStatement extends Statement {
     enum PrivilegeTarget {
         TABLE,
         SCHEMA,
+        LOCATION,
         ALL_TABLES_IN_SCHEMA,
         FUTURE_TABLES_IN_SCHEMA
     }
@@ -58,6 +59,10 @@ public sealed interface AdministrationStatement extends Statement {
     /** {@code GRANT team TO user} or {@code REVOKE team FROM user}. */
     record ChangeMembership(boolean isGrant, List<String> teams, List<String> users)
             implements AdministrationStatement {}
+
+    record CreateLocation(String name, String url, String profile) implements AdministrationStatement {}
+
+    record DropLocation(String name, boolean ifExists) implements AdministrationStatement {}
 
     record DrainNode(String name) implements AdministrationStatement {}
 

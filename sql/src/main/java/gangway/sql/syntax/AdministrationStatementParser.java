@@ -17,6 +17,7 @@ import gangway.sql.syntax.AdministrationStatement.PauseTeam;
 import gangway.sql.syntax.AdministrationStatement.PrivilegeTarget;
 import gangway.sql.syntax.AdministrationStatement.UserAttributes;
 import java.util.List;
+import java.util.Set;
 
 /** Parses the statements of {@link AdministrationStatement}. */
 final class AdministrationStatementParser {
@@ -41,6 +42,13 @@ final class AdministrationStatementParser {
     }
 
     private AdministrationStatement parseCreate() {
+        if (tokens.accept("location")) {
+            String name = tokens.parseIdentifier();
+            tokens.expect("url");
+            String url = tokens.parseString();
+            tokens.expect("profile");
+            return new AdministrationStatement.CreateLocation(name, url, tokens.parseString());
+        }
         if (tokens.expectAny("team", "user").equals("user")) {
             return new CreateUser(tokens.parseIdentifier(), parseUserAttributes());
         }
@@ -78,6 +86,10 @@ final class AdministrationStatementParser {
     }
 
     private AdministrationStatement parseDrop() {
+        if (tokens.accept("location")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            return new AdministrationStatement.DropLocation(tokens.parseIdentifier(), ifExists);
+        }
         if (tokens.accept("node")) {
             return new DropNode(tokens.parseIdentifier());
         }
@@ -133,6 +145,10 @@ final class AdministrationStatementParser {
         PrivilegeTarget target = PrivilegeTarget.TABLE;
         if (tokens.accept("all", "tables", "in", "schema")) {
             target = PrivilegeTarget.ALL_TABLES_IN_SCHEMA;
+        } else if (tokens.isAt("location")
+                && !Set.of("to", "from", ",", ".").contains(tokens.peek(1).getSyntax())) {
+            tokens.expect("location");
+            target = PrivilegeTarget.LOCATION;
         } else if (!tokens.accept("table") && tokens.accept("schema")) {
             target = PrivilegeTarget.SCHEMA;
         }

@@ -57,6 +57,7 @@ public final class SqlParser {
         return switch (keyword) {
             case "create", "alter", "drop" ->
                 Set.of("team", "user", "node").contains(tokens.peek(1).getSyntax())
+                                || (!keyword.equals("alter") && tokens.peek(1).matches("location"))
                                 || tokens.isAt("alter", "ticket")
                                 || tokens.isAt("alter", "default", "privileges")
                         ? parseAdministrationStatement()
