@@ -37,4 +37,9 @@ public sealed interface AttributeChange {
 
     /** Sets the comment of a column or of {@link ObjectAttributes#WHOLE_OBJECT}; a null {@code text} removes it. */
     record SetComment(int columnId, @Nullable String text) implements AttributeChange {}
+
+    record SetSequenceValue(int sequenceId, long lastValue) implements AttributeChange {}
+
+    /** Fails with SQLSTATE 40001 unless the last value is {@code expectedValue}, which is null for an unused sequence. */
+    record AdvanceSequence(int sequenceId, @Nullable Long expectedValue, long lastValue) implements AttributeChange {}
 }

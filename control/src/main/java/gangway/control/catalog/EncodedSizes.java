@@ -115,7 +115,7 @@ public final class EncodedSizes {
     }
 
     private static long estimateColumns(TableDefinition table) {
-        return estimateColumns(table.columns());
+        return estimateColumns(table.columns()) + table.estimateConstraintBytes();
     }
 
     private static long estimateColumns(List<ColumnDefinition> columns) {

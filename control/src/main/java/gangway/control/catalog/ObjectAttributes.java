@@ -1,9 +1,12 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -14,13 +17,20 @@ import java.util.TreeMap;
  * @param creationVersion the catalog version in which a schema got its name, which tells apart the schemas that have had
  *     it; 0 if that was in 0.4.0 or earlier, and for a relation
  * @param revokedOwnerPrivileges the privileges that ownership does not include, because they were revoked from an owner
+ * @param lastValuesBySequenceId the last reserved value of each of a table's sequences that has been used
  */
 public record ObjectAttributes(
         String owner,
         Map<String, Set<Privilege>> privilegesByGrantee,
         Map<Integer, String> comments,
         long creationVersion,
-        Set<Privilege> revokedOwnerPrivileges) {
+        Set<Privilege> revokedOwnerPrivileges,
+        Map<Integer, Long> lastValuesBySequenceId) {
+    public ObjectAttributes {
+        // Attributes that were stored without this component decode it as null.
+        lastValuesBySequenceId = requireNonNullElse(lastValuesBySequenceId, Map.of());
+    }
+
     /** The grantee that stands for everyone. */
     public static final String PUBLIC = "public";
 
@@ -28,7 +38,7 @@ public record ObjectAttributes(
 
     public ObjectAttributes(
             String owner, Map<String, Set<Privilege>> privilegesByGrantee, Map<Integer, String> comments) {
-        this(owner, privilegesByGrantee, comments, 0, Set.of());
+        this(owner, privilegesByGrantee, comments, 0, Set.of(), Map.of());
     }
 
     ObjectAttributes(String owner) {
@@ -52,6 +62,7 @@ public record ObjectAttributes(
         Map<String, Set<Privilege>> newPrivileges = new TreeMap<>(privilegesByGrantee);
         Map<Integer, String> newComments = new TreeMap<>(comments);
         Set<Privilege> newRevocations = Sets.newEnumSet(revokedOwnerPrivileges, Privilege.class);
+        Map<Integer, Long> newLastValues = new TreeMap<>(lastValuesBySequenceId);
         String newOwner = owner;
         switch (change) {
             case AttributeChange.SetOwner(String role, Set<Privilege> ownerPrivileges) -> {
@@ -74,6 +85,13 @@ public record ObjectAttributes(
                     newRevocations.addAll(privileges);
                 }
             }
+            case AttributeChange.SetSequenceValue set -> newLastValues.put(set.sequenceId(), set.lastValue());
+            case AttributeChange.AdvanceSequence advance -> {
+                if (!Objects.equals(
+                        newLastValues.put(advance.sequenceId(), advance.lastValue()), advance.expectedValue())) {
+                    throw WriteValidator.createConflict("use of a sequence");
+                }
+            }
             case AttributeChange.SetComment comment ->
                 newComments.compute(comment.columnId(), (_, _) -> comment.text());
         }
@@ -83,7 +101,8 @@ public record ObjectAttributes(
                 ImmutableMap.copyOf(newPrivileges),
                 ImmutableMap.copyOf(newComments),
                 creationVersion,
-                Sets.immutableEnumSet(newRevocations));
+                Sets.immutableEnumSet(newRevocations),
+                ImmutableMap.copyOf(newLastValues));
     }
 
     private Set<Privilege> subtractPrivileges(String grantee, Set<Privilege> privileges) {
@@ -91,7 +110,8 @@ public record ObjectAttributes(
     }
 
     ObjectAttributes withCreationVersion(long version) {
-        return new ObjectAttributes(owner, privilegesByGrantee, comments, version, revokedOwnerPrivileges);
+        return new ObjectAttributes(
+                owner, privilegesByGrantee, comments, version, revokedOwnerPrivileges, lastValuesBySequenceId);
     }
 
     boolean namesRole(String role) {

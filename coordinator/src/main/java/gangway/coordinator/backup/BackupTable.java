@@ -64,7 +64,9 @@ public record BackupTable(
                 definition.distribution(),
                 definition.schemaVersion(),
                 definition.nextColumnId(),
-                definition.clusterKeys());
+                definition.clusterKeys(),
+                definition.constraints(),
+                definition.sequences());
         return new BackupTable(newDefinition, attributes, shards, rowCount, statistics);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Team;
@@ -22,6 +23,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,6 +63,7 @@ final class ManifestImporter {
         manifest.users().forEach(this::importUser);
         manifest.schemas().forEach(this::importSchema);
         manifest.tables().forEach(this::publishTable);
+        importForeignKeys(manifest);
         manifest.views().forEach(this::importView);
         return notes;
     }
@@ -109,7 +112,8 @@ final class ManifestImporter {
                         Map.of(),
                         table.attributes().comments(),
                         0,
-                        table.attributes().revokedOwnerPrivileges()));
+                        table.attributes().revokedOwnerPrivileges(),
+                        table.attributes().lastValuesBySequenceId()));
     }
 
     private void importUser(User user) {
@@ -174,9 +178,33 @@ final class ManifestImporter {
                 saved.distribution(),
                 0,
                 saved.nextColumnId(),
-                saved.clusterKeys());
+                saved.clusterKeys(),
+                saved.constraints(),
+                saved.sequences());
+        definition = definition.mapReferencedTables(Map.of(saved.id(), definition.id()));
         transaction.addChange(transaction.getCatalog().planTableCreation(definition, attributes.owner()));
         importRelationAttributes(definition.id(), attributes);
+    }
+
+    /** Adds the keys that refer to other tables, which now have their new ids. */
+    private void importForeignKeys(BackupManifest manifest) {
+        Catalog catalog = transaction.getCatalog();
+        Map<Long, Long> newIds = new HashMap<>();
+        manifest.tables()
+                .forEach(table -> newIds.put(
+                        table.getId(),
+                        requireNonNull(
+                                catalog.relationIds().get(table.definition().name()))));
+        for (BackupTable table : manifest.tables()) {
+            TableDefinition imported =
+                    catalog.getTable(requireNonNull(newIds.get(table.getId()))).definition();
+            TableDefinition saved = table.definition().mapReferencedTables(newIds);
+            if (!saved.constraints().equals(imported.constraints())) {
+                transaction.addChange(
+                        new CatalogChange.AlterTable(imported.applyLayout(imported.columns(), imported.clusterKeys())
+                                .withConstraints(saved.constraints(), saved.sequences())));
+            }
+        }
     }
 
     private void importView(View view) {
@@ -218,5 +246,8 @@ final class ManifestImporter {
         attributes
                 .comments()
                 .forEach((columnId, text) -> editor.accept(new AttributeChange.SetComment(columnId, text)));
+        attributes
+                .lastValuesBySequenceId()
+                .forEach((sequenceId, value) -> editor.accept(new AttributeChange.SetSequenceValue(sequenceId, value)));
     }
 }

@@ -184,7 +184,9 @@ public final class Preconditions {
             case AttributeChange.SetOwner transfer -> requireTeam(transfer.owner());
             case AttributeChange.GrantPrivileges grant -> requireTeam(grant.grantee());
             case AttributeChange.RevokePrivileges revocation -> requireTeam(revocation.grantee());
-            case AttributeChange.SetComment _ -> {}
+            case AttributeChange.SetComment _,
+                    AttributeChange.SetSequenceValue _,
+                    AttributeChange.AdvanceSequence _ -> {}
         }
     }
 

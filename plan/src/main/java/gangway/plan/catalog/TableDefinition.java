@@ -1,10 +1,13 @@
 package gangway.plan.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.expression.value.ValueErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,30 @@ public record TableDefinition(
         Distribution distribution,
         int schemaVersion,
         int nextColumnId,
-        List<ClusterKey> clusterKeys)
+        List<ClusterKey> clusterKeys,
+        List<TableConstraint> constraints,
+        List<ColumnSequence> sequences)
         implements Relation {
+    private static final long CONSTRAINT_BYTES = 256;
+
+    public TableDefinition {
+        // A definition that was stored without these components decodes them as null.
+        constraints = requireNonNullElse(constraints, List.of());
+        sequences = requireNonNullElse(sequences, List.of());
+    }
+
+    /** Creates a table without constraints and sequences. */
+    public TableDefinition(
+            long id,
+            QualifiedName name,
+            List<ColumnDefinition> columns,
+            Distribution distribution,
+            int schemaVersion,
+            int nextColumnId,
+            List<ClusterKey> clusterKeys) {
+        this(id, name, columns, distribution, schemaVersion, nextColumnId, clusterKeys, List.of(), List.of());
+    }
+
     /** Creates the first version of a table whose column ids are their indexes. */
     public TableDefinition(long id, QualifiedName name, List<ColumnDefinition> columns, Distribution distribution) {
         this(id, name, columns, distribution, 0, columns.size(), List.of());
@@ -33,7 +58,16 @@ public record TableDefinition(
 
     /** Returns the next version, which has {@code newName}. */
     public TableDefinition applyRename(QualifiedName newName) {
-        return new TableDefinition(id, newName, columns, distribution, schemaVersion + 1, nextColumnId, clusterKeys);
+        return new TableDefinition(
+                id,
+                newName,
+                columns,
+                distribution,
+                schemaVersion + 1,
+                nextColumnId,
+                clusterKeys,
+                constraints,
+                sequences);
     }
 
     /** Returns the next version, which has {@code newColumns} and {@code newClusterKeys}. */
@@ -41,7 +75,15 @@ public record TableDefinition(
         int newNextColumnId =
                 newColumns.stream().mapToInt(column -> column.id() + 1).reduce(nextColumnId, Math::max);
         return new TableDefinition(
-                id, name, List.copyOf(newColumns), distribution, schemaVersion + 1, newNextColumnId, newClusterKeys);
+                id,
+                name,
+                List.copyOf(newColumns),
+                distribution,
+                schemaVersion + 1,
+                newNextColumnId,
+                newClusterKeys,
+                constraints,
+                sequences);
     }
 
     public int getColumnIndex(int columnId) {
@@ -86,7 +128,8 @@ public record TableDefinition(
     /** Returns whether the column may divide hot keys. Every rule that restricts the spread column belongs here. */
     public boolean canSpreadBy(int columnId) {
         return distribution instanceof Distribution.Hashed hashed
-                && !hashed.columnIds().contains(columnId);
+                && !hashed.columnIds().contains(columnId)
+                && listEnforcedKeys().stream().allMatch(key -> key.columnIds().contains(columnId));
     }
 
     /** Throws 23502 if a {@code NOT NULL} column has a NULL in {@code rows}, which starts with this table's columns. */
@@ -114,11 +157,90 @@ public record TableDefinition(
 
     /** Returns the next version, which has {@code newDistribution}. */
     public TableDefinition applyDistribution(Distribution newDistribution) {
-        return new TableDefinition(id, name, columns, newDistribution, schemaVersion + 1, nextColumnId, clusterKeys);
+        return new TableDefinition(
+                id,
+                name,
+                columns,
+                newDistribution,
+                schemaVersion + 1,
+                nextColumnId,
+                clusterKeys,
+                constraints,
+                sequences);
     }
 
     /** Returns this definition under another id and name. */
     public TableDefinition withIdentity(long newId, QualifiedName newName) {
-        return new TableDefinition(newId, newName, columns, distribution, schemaVersion, nextColumnId, clusterKeys);
+        return new TableDefinition(
+                newId,
+                newName,
+                columns,
+                distribution,
+                schemaVersion,
+                nextColumnId,
+                clusterKeys,
+                constraints,
+                sequences);
+    }
+
+    /** Returns this version with other constraints and sequences. */
+    public TableDefinition withConstraints(List<TableConstraint> newConstraints, List<ColumnSequence> newSequences) {
+        return new TableDefinition(
+                id,
+                name,
+                columns,
+                distribution,
+                schemaVersion,
+                nextColumnId,
+                clusterKeys,
+                List.copyOf(newConstraints),
+                List.copyOf(newSequences));
+    }
+
+    /** Returns this version with each foreign key's table id replaced. A key whose table {@code newIds} lacks is dropped. */
+    public TableDefinition mapReferencedTables(Map<Long, Long> newIds) {
+        List<TableConstraint> mapped = new ArrayList<>();
+        for (TableConstraint constraint : constraints) {
+            if (!(constraint instanceof TableConstraint.ForeignKey key)) {
+                mapped.add(constraint);
+            } else if (newIds.get(key.referencedTableId()) instanceof Long newId) {
+                mapped.add(
+                        new TableConstraint.ForeignKey(key.name(), key.columnIds(), newId, key.referencedColumnIds()));
+            }
+        }
+        return withConstraints(mapped, sequences);
+    }
+
+    public List<TableConstraint.Key> listEnforcedKeys() {
+        List<TableConstraint.Key> keys = new ArrayList<>(0);
+        for (TableConstraint constraint : constraints) {
+            if (constraint instanceof TableConstraint.Key key && key.isEnforced()) {
+                keys.add(key);
+            }
+        }
+        return keys;
+    }
+
+    public boolean hasEnforcedKey() {
+        return !listEnforcedKeys().isEmpty();
+    }
+
+    public ColumnDefinition getColumn(int columnId) {
+        return columns.get(getColumnIndex(columnId));
+    }
+
+    public @Nullable ColumnSequence findSequence(int columnId) {
+        return Iterables.find(sequences, sequence -> sequence.columnId() == columnId, null);
+    }
+
+    /** Returns about the memory of the constraints and sequences. */
+    public long estimateConstraintBytes() {
+        long byteCount = CONSTRAINT_BYTES * (constraints.size() + sequences.size());
+        for (TableConstraint constraint : constraints) {
+            byteCount += constraint instanceof TableConstraint.Check check
+                    ? 2L * check.sql().length()
+                    : 0;
+        }
+        return byteCount;
     }
 }
