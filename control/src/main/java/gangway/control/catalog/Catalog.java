@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -314,7 +316,29 @@ public record Catalog(
 
     public @Nullable Relation findRelation(long relationId) {
         View view = views.get(relationId);
-        return view != null ? view.definition() : findTable(relationId);
+        return view != null && view.definition().materialization() == null ? view.definition() : findTable(relationId);
+    }
+
+    /** Returns the query of {@code relation} if that is the table of a materialized view, and otherwise null. */
+    public @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
+        View view = relation instanceof TableDefinition table ? views.get(table.id()) : null;
+        return view == null ? null : view.definition();
+    }
+
+    @Override
+    public List<ViewDefinition> listFunctions(QualifiedName name) {
+        return PersistentMaps.toSortedMap(relationIds)
+                .subMap(
+                        new QualifiedName(name.schema(), name.name() + '('),
+                        new QualifiedName(name.schema(), name.name() + ')'))
+                .values()
+                .stream()
+                .map(this::findRelation)
+                .filter(ViewDefinition::isFunction)
+                .map(ViewDefinition.class::cast)
+                .filter(function ->
+                        FunctionHeader.removeParameterTypes(function.name()).equals(name))
+                .toList();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -10,6 +12,7 @@ import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of schemas, tables and views. */
 final class DefinitionEditor {
@@ -37,8 +40,13 @@ final class DefinitionEditor {
             case CatalogChange.AlterTable(TableDefinition definition) -> alterTable(definition);
             case CatalogChange.CreateView(ViewDefinition definition, String owner) -> {
                 checkDependencies(definition);
-                addName(definition.name(), definition.id());
-                draft.putView(new View(definition, new ObjectAttributes(owner)));
+                if (definition.materialization() == null) {
+                    addName(definition.name(), definition.id());
+                    draft.putView(new View(definition, new ObjectAttributes(owner)));
+                } else {
+                    draft.putView(new View(
+                            definition, draft.requireTable(definition.id()).attributes()));
+                }
             }
             case CatalogChange.AlterView(ViewDefinition definition) -> alterView(definition);
             case CatalogChange.DropRelation(long relationId) -> {
@@ -49,7 +57,8 @@ final class DefinitionEditor {
                                 : draft.requireTable(relationId).definition().name());
                 if (view != null) {
                     draft.removeView(view);
-                } else {
+                }
+                if (hasTable(view)) {
                     draft.removeTable(relationId);
                 }
             }
@@ -77,11 +86,10 @@ final class DefinitionEditor {
         draft.getRelationIdsInSchema(name).forEach((oldName, id) -> {
             QualifiedName movedName = new QualifiedName(newName, oldName.name());
             View view = draft.views.get(id);
-            if (view != null) {
-                alterView(view.definition().applyRename(oldName, movedName));
+            if (hasTable(view)) {
+                alterTable(draft.requireTable(id).definition().applyRename(movedName));
             } else {
-                TableDefinition old = draft.requireTable(id).definition();
-                alterTable(old.applyRename(movedName));
+                alterView(requireNonNull(view).definition().applyRename(oldName, movedName));
             }
         });
         draft.schemas.remove(name);
@@ -106,6 +114,14 @@ final class DefinitionEditor {
             throw SqlException.createUnsupported("changing the distribution of a table");
         }
         renameRelation(table.definition().name(), definition.name(), definition.id());
+        View query = draft.views.get(definition.id());
+        if (query != null) {
+            draft.putView(new View(
+                    query.definition()
+                            .applyRename(table.definition().name(), definition.name())
+                            .withColumns(definition.columns()),
+                    query.attributes()));
+        }
         Table altered = table.withDefinition(definition);
         boolean keepsColumns = Set.copyOf(Lists.transform(definition.columns(), ColumnDefinition::id))
                 .containsAll(Lists.transform(table.definition().columns(), ColumnDefinition::id));
@@ -130,10 +146,16 @@ final class DefinitionEditor {
         View view = draft.views.get(relationId);
         if (view != null) {
             draft.putView(new View(view.definition(), view.attributes().applyChange(change)));
-        } else {
+        }
+        if (hasTable(view)) {
             Table table = draft.requireTable(relationId);
             draft.putTable(table.withAttributes(table.attributes().applyChange(change)));
         }
+    }
+
+    /** Returns whether the relation whose entry among the views is {@code view} is a table or a materialized view. */
+    private static boolean hasTable(@Nullable View view) {
+        return view == null || view.definition().materialization() != null;
     }
 
     /** The schemas of virtual tables are not in the catalog, and their tables always exist. */

@@ -133,6 +133,9 @@ final class PreconditionChecker {
                 .forEach(name -> hasher.putLong(draft.relationIds.asMap().getOrDefault(name, 0L)));
         view.originalColumnNames()
                 .forEach(names -> names.forEach((columnId, name) -> putText(hasher.putInt(columnId), name)));
+        if (view.materialization() != null) {
+            putText(hasher, view.materialization().name());
+        }
         return hasher.hash().asLong();
     }
 

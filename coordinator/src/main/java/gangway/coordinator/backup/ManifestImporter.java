@@ -210,15 +210,10 @@ final class ManifestImporter {
     private void importView(View view) {
         ViewDefinition saved = view.definition();
         logRestore("VIEW " + saved.name());
-        ViewDefinition definition = new ViewDefinition(
-                idAllocator.getAsLong(),
-                saved.name(),
-                saved.columns(),
-                saved.querySql(),
-                saved.searchPath(),
-                saved.dependencies(),
-                saved.originalNames(),
-                saved.originalColumnNames());
+        ViewDefinition definition = saved.withId(
+                saved.materialization() == null
+                        ? idAllocator.getAsLong()
+                        : requireNonNull(transaction.getCatalog().relationIds().get(saved.name())));
         transaction.addChange(
                 new CatalogChange.CreateView(definition, view.attributes().owner()));
         importRelationAttributes(definition.id(), view.attributes());

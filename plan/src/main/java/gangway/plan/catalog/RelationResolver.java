@@ -1,6 +1,7 @@
 package gangway.plan.catalog;
 
 import gangway.columnar.SqlException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names against one version of the catalog. It may be called from any thread. */
@@ -10,6 +11,11 @@ public interface RelationResolver {
     /** Returns the relation, or null if there is none. It is called for every execution, so it must be cheap. */
     @Nullable
     Relation findRelation(QualifiedName name);
+
+    /** Returns the overloads of the SQL function {@code name}. */
+    default List<ViewDefinition> listFunctions(QualifiedName name) {
+        return List.of();
+    }
 
     /** Returns the point at which tables are read unless the statement names one, or null for the present. */
     default @Nullable ReadPoint findDefaultPoint() {

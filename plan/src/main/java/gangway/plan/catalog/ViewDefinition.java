@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view. It reads the relations that its names had when it was created, whatever they are called now.
+ * A stored query: a view, the query of a materialized view, or a SQL function. The first two read the relations that their names
+ * had when they were created, whatever those are called now.
  *
  * @param querySql the text of its query, whose leading output columns are {@code columns}
  * @param searchPath the schemas in which the unqualified names of {@code querySql} are resolved
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param originalNames for each of {@code dependencies}, its name when the view was created
  * @param originalColumnNames for each of {@code dependencies}, its column names by id when the view was created; empty
  *     if the view reads the current columns
+ * @param materialization not null for a materialized view, whose rows are in the table with the same id and name
+ * @param function not null for a function, whose name is its {@linkplain FunctionHeader#formatSignature signature}
  */
 public record ViewDefinition(
         long id,
@@ -26,8 +29,15 @@ public record ViewDefinition(
         List<String> searchPath,
         List<QualifiedName> dependencies,
         List<QualifiedName> originalNames,
-        List<Map<Integer, String>> originalColumnNames)
+        List<Map<Integer, String>> originalColumnNames,
+        @Nullable Materialization materialization,
+        @Nullable FunctionHeader function)
         implements Relation {
+    public enum Materialization {
+        POPULATED,
+        UNPOPULATED
+    }
+
     /** The entry of {@code originalColumnNames} for a dependency that is only named. No column has an empty name. */
     public static final ImmutableMap<Integer, String> UNREAD_COLUMN_NAMES = ImmutableMap.of(0, "");
 
@@ -42,6 +52,22 @@ public record ViewDefinition(
             List<String> searchPath,
             List<QualifiedName> dependencies) {
         this(id, name, columns, querySql, searchPath, dependencies, dependencies, List.of());
+    }
+
+    public ViewDefinition(
+            long id,
+            QualifiedName name,
+            List<ColumnDefinition> columns,
+            String querySql,
+            List<String> searchPath,
+            List<QualifiedName> dependencies,
+            List<QualifiedName> originalNames,
+            List<Map<Integer, String>> originalColumnNames) {
+        this(id, name, columns, querySql, searchPath, dependencies, originalNames, originalColumnNames, null, null);
+    }
+
+    public static boolean isFunction(@Nullable Relation relation) {
+        return relation instanceof ViewDefinition view && view.function != null;
     }
 
     /** Returns the current name of the relation that {@code querySql} calls {@code originalName}, or null if there is none. */
@@ -83,7 +109,9 @@ public record ViewDefinition(
                 searchPath,
                 appendElement(dependencies, dependency),
                 appendElement(originalNames, dependency),
-                appendElement(originalColumnNames, WEAK_COLUMN_NAMES));
+                appendElement(originalColumnNames, WEAK_COLUMN_NAMES),
+                materialization,
+                function);
     }
 
     public ViewDefinition removeWeakDependency(QualifiedName dependency) {
@@ -96,7 +124,9 @@ public record ViewDefinition(
                 searchPath,
                 removeElement(dependencies, index),
                 removeElement(originalNames, index),
-                removeElement(originalColumnNames, index));
+                removeElement(originalColumnNames, index),
+                materialization,
+                function);
     }
 
     private static <T> List<T> appendElement(List<T> list, T element) {
@@ -138,12 +168,58 @@ public record ViewDefinition(
 
     public ViewDefinition withColumns(List<ColumnDefinition> newColumns) {
         return new ViewDefinition(
-                id, name, newColumns, querySql, searchPath, dependencies, originalNames, originalColumnNames);
+                id,
+                name,
+                newColumns,
+                querySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                materialization,
+                function);
+    }
+
+    public ViewDefinition withId(long newId) {
+        return new ViewDefinition(
+                newId,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                materialization,
+                function);
+    }
+
+    public ViewDefinition withMaterialization(Materialization newMaterialization) {
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                newMaterialization,
+                function);
     }
 
     public ViewDefinition withQuerySql(String newQuerySql) {
         return new ViewDefinition(
-                id, name, columns, newQuerySql, searchPath, dependencies, originalNames, originalColumnNames);
+                id,
+                name,
+                columns,
+                newQuerySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                materialization,
+                function);
     }
 
     /** Returns this view after a relation, which may be the view itself, is renamed. */
@@ -157,6 +233,8 @@ public record ViewDefinition(
                 searchPath,
                 dependencies.stream().map(rename).toList(),
                 originalNames,
-                originalColumnNames);
+                originalColumnNames,
+                materialization,
+                function);
     }
 }
