@@ -116,6 +116,20 @@ final class QueuedTicketTest {
     }
 
     @Test
+    void adoptedStatementKeepsItsTime() throws Exception {
+        createPausedTeam("adopted");
+        cluster.executeSql("CREATE TABLE adopted_times (t timestamptz)", "GRANT INSERT ON adopted_times TO adopted");
+        submitStatement(0, "adopted", "INSERT INTO adopted_times SELECT now() FROM adopted_orders LIMIT 1");
+        String submittedTime = cluster.queryRows("SELECT now()").getFirst();
+
+        restartCoordinator("coordinator-0");
+        resumeTeam("adopted", "succeeded|1");
+
+        assertThat(cluster.queryRows("SELECT count(*) FROM adopted_times WHERE t <= '%s'".formatted(submittedTime)))
+                .containsExactly("1");
+    }
+
+    @Test
     void statementThatIsAnalyzedAgainKeepsItsTimeAndPrecedesALaterDrop() throws Exception {
         createPausedTeam("late");
         cluster.executeSql("CREATE TABLE times (t timestamptz)", "GRANT INSERT ON times TO late");

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +10,36 @@ import org.jspecify.annotations.Nullable;
  * @param startMicros the time from which the cluster has history
  * @param timeMicros the timestamp of the latest commit, or 0 if no commit has had one
  * @param clusterTimeMillis the monotonic cluster time of that commit
+ * @param forwardStep the timestamps before and after the latest forward step of the clocks, or a restart
+ * @param ambiguousRanges the times that passed twice, because the clocks stepped back; ascending and disjoint
  */
-public record CommitClock(long startMicros, long timeMicros, long clusterTimeMillis) {
-    static final CommitClock STOPPED = new CommitClock(0, 0, 0);
+public record CommitClock(
+        long startMicros,
+        long timeMicros,
+        long clusterTimeMillis,
+        TimeRange forwardStep,
+        List<TimeRange> ambiguousRanges) {
+    static final CommitClock STOPPED = new CommitClock(0, 0, 0, new TimeRange(0, 0), List.of());
 
     private static final long MAX_SKEW_MICROS = 1_000_000;
+    private static final int MAX_AMBIGUOUS_RANGE_COUNT = 16;
+
+    /** The times after {@code startMicros}, up to and including {@code endMicros}. */
+    public record TimeRange(long startMicros, long endMicros) {}
 
     public boolean isRunning() {
         return timeMicros != 0;
+    }
+
+    /** Returns whether the latest timestamp is later than {@code wallTimeMicros} by more than synchronized clocks differ. */
+    public boolean isAheadOf(long wallTimeMicros) {
+        return timeMicros - wallTimeMicros > MAX_SKEW_MICROS;
+    }
+
+    /** Returns whether a commit that happened before {@code pastMicros} may have a later timestamp. */
+    public boolean isAmbiguous(long pastMicros) {
+        return ambiguousRanges.stream()
+                .anyMatch(range -> range.startMicros() < pastMicros && pastMicros <= range.endMicros());
     }
 
     /** Returns the time at {@code laterClusterTimeMillis}, which no step of a wall clock affects. */
@@ -39,6 +63,32 @@ public record CommitClock(long startMicros, long timeMicros, long clusterTimeMil
                 Math.abs(proposedMicros - medianMicros) <= MAX_SKEW_MICROS ? proposedMicros : medianMicros);
         long uptimeMicros = proposal == null ? 0 : proposal.uptimeMicros();
         return new CommitClock(
-                isRunning() ? startMicros : newTimeMicros - 1 - uptimeMicros, newTimeMicros, newClusterTimeMillis);
+                isRunning() ? startMicros : newTimeMicros - 1 - uptimeMicros,
+                newTimeMicros,
+                newClusterTimeMillis,
+                isRunning() && medianMicros - expectedMicros > MAX_SKEW_MICROS
+                        ? new TimeRange(expectedMicros, newTimeMicros)
+                        : forwardStep,
+                // A commit without a proposal has only the leader's clock against the extrapolation.
+                proposal != null && isAheadOf(Math.max(proposedMicros, leaderMicros))
+                        ? addAmbiguousRange(medianMicros, newTimeMicros)
+                        : ambiguousRanges);
+    }
+
+    /** If the clocks are back before the end of their forward step, every commit since that step has too late a timestamp. */
+    private List<TimeRange> addAmbiguousRange(long wallTimeMicros, long endMicros) {
+        long rangeStartMicros = wallTimeMicros < forwardStep.endMicros()
+                ? Math.min(wallTimeMicros, forwardStep.startMicros())
+                : wallTimeMicros;
+        List<TimeRange> ranges = new ArrayList<>(ambiguousRanges);
+        while (!ranges.isEmpty() && ranges.getLast().endMicros() >= rangeStartMicros) {
+            rangeStartMicros = Math.min(rangeStartMicros, ranges.removeLast().startMicros());
+        }
+        ranges.add(new TimeRange(rangeStartMicros, endMicros));
+        if (ranges.size() > MAX_AMBIGUOUS_RANGE_COUNT) {
+            TimeRange oldest = ranges.removeFirst();
+            ranges.set(0, new TimeRange(oldest.startMicros(), ranges.getFirst().endMicros()));
+        }
+        return List.copyOf(ranges);
     }
 }

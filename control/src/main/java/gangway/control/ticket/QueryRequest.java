@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
  *     or temporary tables, because its literals would get other values, or because it is too large to be stored
  * @param isPrivileged whether the statement has an administrator's privileges
- * @param transactionTimeMicros the connection's {@code now()}, or 0 if there is no connection
+ * @param transactionTimeMicros the statement's {@code now()}, or 0 before its first analysis
  * @param statementTimeMicros likewise, its {@code statement_timestamp()}
  * @param contextHash covers what else decides the result of a connection's read with a request id; otherwise 0
  * @param writtenTableId the table that the statement's first plan writes, whose layout changes wait for it, or 0

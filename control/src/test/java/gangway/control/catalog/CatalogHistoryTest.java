@@ -56,6 +56,7 @@ final class CatalogHistoryTest {
             assertThat(next.timeMicros())
                     .isGreaterThan(clock.timeMicros())
                     .isBetween((trueMillis - 1000) * 1000, (trueMillis + 1000) * 1000);
+            assertThat(next.ambiguousRanges()).isEmpty();
             clock = next;
         }
     }
@@ -67,6 +68,47 @@ final class CatalogHistoryTest {
         CommitClock next = clock.advance(new CatalogChange.ProposeCommitTime(1_000_000, 0), 1_000, elapsedMillis);
 
         assertThat(next.timeMicros()).isEqualTo(clock.timeMicros() + 1);
+    }
+
+    @Test
+    void timesBetweenAForwardStepAndItsLatestTimestampAreAmbiguousOnceTheClocksReturn() {
+        CommitClock clock = advanceClock(catalog.history().clock(), 10_000, 0);
+        clock = advanceClock(clock, 20_000, DAY_MILLIS);
+        clock = advanceClock(clock, 30_000, DAY_MILLIS);
+        assertThat(clock.ambiguousRanges()).isEmpty();
+
+        clock = advanceClock(clock, 40_000, 0);
+        clock = advanceClock(clock, 50_000, 0);
+        clock = advanceClock(clock, DAY_MILLIS + 60_000, 0);
+
+        assertThat(clock.ambiguousRanges()).hasSize(1);
+        assertThat(clock.isAmbiguous((START_MILLIS + 15_000) * 1000)).isFalse();
+        assertThat(clock.isAmbiguous((START_MILLIS + 25_000) * 1000)).isTrue();
+        assertThat(clock.isAmbiguous((START_MILLIS + DAY_MILLIS) * 1000)).isTrue();
+        assertThat(clock.isAmbiguous((START_MILLIS + DAY_MILLIS + 35_000) * 1000))
+                .isFalse();
+    }
+
+    @Test
+    void keepsABoundedNumberOfAmbiguousRangesAndForgetsNoTime() {
+        CommitClock clock = catalog.history().clock();
+        for (int step = 1; step <= 100; step++) {
+            clock = advanceClock(clock, step * 100_000L, 30_000);
+            clock = advanceClock(clock, step * 100_000L + 1000, 0);
+        }
+
+        assertThat(clock.ambiguousRanges()).hasSize(16);
+        for (int step = 1; step <= 100; step++) {
+            assertThat(clock.isAmbiguous((START_MILLIS + step * 100_000L + 2000) * 1000))
+                    .isTrue();
+        }
+        assertThat(clock.isAmbiguous((START_MILLIS + 9_950_000) * 1000)).isFalse();
+    }
+
+    private static CommitClock advanceClock(CommitClock clock, long clusterTimeMillis, long errorMillis) {
+        long wallTimeMillis = START_MILLIS + clusterTimeMillis + errorMillis;
+        return clock.advance(
+                new CatalogChange.ProposeCommitTime(wallTimeMillis * 1000, 0), wallTimeMillis, clusterTimeMillis);
     }
 
     @Test

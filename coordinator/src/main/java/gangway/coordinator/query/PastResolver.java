@@ -7,6 +7,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogHistory;
+import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.NamedSnapshot;
 import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Privilege;
@@ -156,7 +157,21 @@ public record PastResolver(
                 && !catalog.history().hasSnapshotAt(table.getId(), timeMicros)) {
             throw PastTables.createError(definition.name(), timeMicros, "that time is before its history_retention");
         }
+        if (!catalog.history().hasSnapshotAt(table.getId(), timeMicros)
+                && readLatestClock().isAmbiguous(timeMicros)) {
+            throw PastTables.createError(
+                    definition.name(), timeMicros, "that time passed twice, because the cluster's clocks stepped back");
+        }
         return describeVersion(hasTime(catalog, timeMicros) ? catalog : closeTime(timeMicros), table, timeMicros);
+    }
+
+    /** Only a commit shows the managers that the clocks have stepped back. */
+    private CommitClock readLatestClock() {
+        CommitClock clock = getControlPlane().getCatalog().history().clock();
+        long wallTimeMicros = SessionState.readClockMicros();
+        return clock.isAheadOf(wallTimeMicros) && !clock.isAmbiguous(wallTimeMicros)
+                ? commitNothing().history().clock()
+                : clock;
     }
 
     /**
@@ -165,10 +180,12 @@ public record PastResolver(
      */
     private Catalog closeTime(long timeMicros) {
         Catalog latest = getControlPlane().getCatalog();
-        return hasTime(latest, timeMicros)
-                ? latest
-                : TeamCarriers.callBlocking(() -> session.getCancellation()
-                        .awaitFuture(getControlPlane().commitTransaction(List.of(), List.of())));
+        return hasTime(latest, timeMicros) ? latest : commitNothing();
+    }
+
+    private Catalog commitNothing() {
+        return TeamCarriers.callBlocking(
+                () -> session.getCancellation().awaitFuture(getControlPlane().commitTransaction(List.of(), List.of())));
     }
 
     private PastTable describeVersion(Catalog source, Table table, long timeMicros) {

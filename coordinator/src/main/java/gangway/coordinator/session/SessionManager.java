@@ -30,6 +30,7 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
+import gangway.expression.SessionValues;
 import gangway.planner.PreparedQuery;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.syntax.SchemaStatement;
@@ -201,11 +202,14 @@ public final class SessionManager {
             throw SessionState.createConnectionRequired("a temporary relation");
         }
         session.checkDefinitionLimits();
-        QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
+        SessionValues values = session.getValues(view.getExplicitSearchPath());
+        QueryRequest analyzedRequest = request.toDetached()
+                .withWrite(isWrite)
+                .withTimes(values.transactionTimeMicros(), values.statementTimeMicros());
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,
-                session.getValues(view.getExplicitSearchPath()),
+                values,
                 columns,
                 readRelations,
                 session.getTransaction().captureView(),

@@ -467,7 +467,7 @@ public final class SessionState {
         }
     }
 
-    private static long readClockMicros() {
+    public static long readClockMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }
