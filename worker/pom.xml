@@ -26,9 +26,5 @@
       <artifactId>gangway-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -6,7 +6,9 @@ import gangway.columnar.simd.CopyLoops;
 import gangway.columnar.simd.FlagLoops;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +53,25 @@ public final class BatchEncoder {
     private long[] integers = {};
     private int[] textOffsets = {};
     private final DictionaryCompactor compactor = new DictionaryCompactor();
+    private final List<TextRange> textRanges = new ArrayList<>();
+    private int columnIndex;
+
+    /** The bytes of an encoded batch that are the concatenated strings of one column or of its dictionary. */
+    public record TextRange(int columnIndex, int start, int end) {}
 
     /** Returns a new array that holds {@code batch}. */
     public byte[] encodeBatch(Batch batch) {
+        textRanges.clear();
         buffer.clear().putInt(batch.rowCount()).putInt(batch.columns().length);
-        for (Vector column : batch.columns()) {
-            writeColumn(column, batch.rowCount());
+        for (columnIndex = 0; columnIndex < batch.columns().length; columnIndex++) {
+            writeColumn(batch.getColumn(columnIndex), batch.rowCount());
         }
         return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    /** Returns the ranges of the latest batch in ascending order, valid until the next batch. */
+    public List<TextRange> getTextRanges() {
+        return textRanges;
     }
 
     private void writeColumn(Vector column, int rowCount) {
@@ -152,6 +165,8 @@ public final class BatchEncoder {
         writeLongs(lengths, rowCount);
         int[] offsets = vector.offsets();
         writeBytes(vector.bytes(), offsets[0], offsets[rowCount] - offsets[0]);
+        textRanges.add(
+                new TextRange(columnIndex, buffer.position() - offsets[rowCount] + offsets[0], buffer.position()));
     }
 
     /** Writes the whole dictionary, the entries that the rows use, or plain text if few rows share one. */
@@ -194,6 +209,7 @@ public final class BatchEncoder {
         CopyLoops.RowLengths measured = CopyLoops.measureRows(vector.offsets(), rows, 0, count, textOffsets, 0);
         reserveBytes(Math.toIntExact(measured.byteCount()));
         CopyLoops.copyRows(vector.bytes(), vector.offsets(), rows, 0, count, measured, buffer.array(), textOffsets, 0);
+        textRanges.add(new TextRange(columnIndex, buffer.position(), textOffsets[count]));
         buffer.position(textOffsets[count]);
     }
 

@@ -22,6 +22,10 @@ public final class ByteWords {
         return offset <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, offset) : readLastWord(bytes, offset);
     }
 
+    public static void writeWord(byte[] bytes, int offset, long word) {
+        WORDS.set(bytes, offset, word);
+    }
+
     /** Returns the {@code length} bytes from {@code offset}, padded with zeros. {@code length} is less than eight. */
     public static long readPartialWord(byte[] bytes, int offset, int length) {
         return readWord(bytes, offset) & ((1L << (Byte.SIZE * length)) - 1);

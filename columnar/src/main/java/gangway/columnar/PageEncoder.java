@@ -3,6 +3,7 @@ package gangway.columnar;
 import static java.util.Arrays.copyOfRange;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -24,6 +25,11 @@ public final class PageEncoder {
                         consumer);
             }
         }
+    }
+
+    /** Returns the text of the page that the consumer of {@link #encodePages} is being passed. */
+    public List<BatchEncoder.TextRange> getTextRanges() {
+        return encoder.getTextRanges();
     }
 
     /** Returns the batch's row count if it was emitted, and otherwise the number of its rows that fill half a page. */

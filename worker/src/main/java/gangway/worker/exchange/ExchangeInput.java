@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages that one task receives from all producers of an exchange. Thread-safe. */
 public final class ExchangeInput implements AutoCloseable {
-    private record QueuedPage(InboundStream stream, StoredPage page) {}
+    private record QueuedPage(InboundStream stream, StoredPage page, PageDecompressor decompressor) {}
 
     private final Map<Integer, InboundStream> streamsByProducer;
+
+    /** Has only the open streams that have sent a message. */
+    private final Map<InboundStream, PageDecompressor> decompressorsByStream = new HashMap<>();
+
     private final boolean crossesPhases;
     private final PageStore store;
     private final Queue<QueuedPage> queue = new ArrayDeque<>();
@@ -51,13 +55,16 @@ public final class ExchangeInput implements AutoCloseable {
                 return CompletableFuture.allOf();
             }
             stream.verifyData(data);
+            PageDecompressor decompressor = decompressorsByStream.computeIfAbsent(stream, _ -> new PageDecompressor());
+            data.pages().forEach(decompressor::readIfTable);
             List<StoredPage> pages = new ArrayList<>(data.pages().size());
             stored = store.addPages(data.pages(), pages);
             for (StoredPage page : pages) {
-                queue.add(new QueuedPage(stream, page));
+                queue.add(new QueuedPage(stream, page, decompressor));
             }
             if (data.endMarker() != null) {
                 openStreamCount--;
+                decompressorsByStream.remove(stream);
             }
             resumeWaiters(openStreamCount == 0 ? waiters.size() : pages.size());
         }
@@ -83,8 +90,8 @@ public final class ExchangeInput implements AutoCloseable {
                 continue;
             }
             byte[] page = fragments.assemblePage(consumePage(next));
-            if (page != null) {
-                return PageCompressor.decompressPage(page);
+            if (page != null && !PageDecompressor.isTable(page)) {
+                return next.decompressor().decompressPage(page);
             }
         }
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeOutput {
     private final int[] consumerIndexes;
     private final List<OutboundStream> streams;
+    private final OutputSymbolTables symbolTables = new OutputSymbolTables();
     private final AtomicLong rowCount = new AtomicLong();
     private final CompletableFuture<@Nullable Void> closedByConsumers = new CompletableFuture<>();
 
@@ -33,7 +34,7 @@ public final class ExchangeOutput {
     /** Returns the sink of one driver, which also adds its pages to {@code copy}, if there is one. */
     public BatchSink openSink(Waiter driver, @Nullable OutputCopy copy) {
         PageEncoder encoder = new PageEncoder();
-        PageCompressor compressor = new PageCompressor();
+        PageCompressor compressor = new PageCompressor(symbolTables);
         return new BatchSink() {
             @Override
             public void writeBatch(int worker, Batch batch) {
@@ -45,8 +46,11 @@ public final class ExchangeOutput {
                     if (copy != null) {
                         copy.addPage(page);
                     }
-                    byte[] sentPage = crossesHosts ? compressor.compressPage(page) : page;
+                    byte[] sentPage = crossesHosts ? compressor.compressPage(page, encoder.getTextRanges()) : page;
                     for (OutboundStream stream : targets) {
+                        if (crossesHosts) {
+                            OutputSymbolTables.sendMissingTables(stream, compressor.getUsedTables(), driver);
+                        }
                         sendPage(stream, sentPage, pageRowCount, driver);
                     }
                 });

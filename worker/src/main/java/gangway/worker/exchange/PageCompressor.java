@@ -1,72 +1,120 @@
 package gangway.worker.exchange;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.github.luben.zstd.Zstd;
+import gangway.columnar.BatchEncoder.TextRange;
 import gangway.columnar.Buffers;
 import gangway.columnar.PageEncoder;
+import gangway.columnar.symbol.SymbolEncoder;
+import gangway.columnar.symbol.SymbolTrainer;
+import gangway.worker.exchange.OutputSymbolTables.Table;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses the pages that a driver sends to other hosts, while that shrinks them. Pages of text do shrink, and pages of bit-packed
- * integers do not. Not thread-safe. See journal/page-compression.md.
- *
- * <pre>
- * compressed page = -2:i32 pageLength:i32 zstdFrame
- * </pre>
+ * Compresses the text in the pages that a driver sends to other hosts, while that shrinks it. {@link PageDecompressor} has the
+ * format. Not thread-safe. See journal/page-compression.md.
  */
 final class PageCompressor {
-    /** An uncompressed page starts with its row count, which is not negative. */
-    private static final int MARKER = -2;
+    /** Shorter text is mostly a small dictionary, and would not repay the bytes of a table. */
+    private static final int MIN_TEXT_BYTES = 1 << 10;
 
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int LEVEL = 1;
+    /** The most that one page adds to a sample, so that the sample also represents rows that arrive in a sorted order. */
+    private static final int MAX_SAMPLED_BYTES = SymbolTrainer.SAMPLE_BYTES / 2;
 
-    /** A smaller page fits in one packet. */
-    private static final int MIN_PAGE_BYTES = 1 << 10;
-
+    private static final int RANGE_HEADER_BYTES = 2 * Integer.BYTES + 1;
     private static final double MAX_SIZE_RATIO = 0.7;
     private static final int MAX_SKIPPED_PAGE_COUNT = 64;
 
+    private static final class ColumnState {
+        byte[] sample = {};
+        int skippedPageCount;
+        int remainingSkipCount;
+    }
+
+    private final OutputSymbolTables tables;
+    private final Map<Integer, ColumnState> statesByColumn = new HashMap<>();
+    private final List<Table> usedTables = new ArrayList<>();
     private byte[] buffer = {};
-    private int skippedPageCount;
-    private int remainingSkipCount;
 
-    /** Returns {@code page}, or a compressed copy. After each page that shrinks little, it tries twice as rarely. */
-    byte[] compressPage(byte[] page) {
-        if (page.length < MIN_PAGE_BYTES || page.length > PageEncoder.MAX_PAGE_BYTES || --remainingSkipCount >= 0) {
-            return page;
-        }
-        int maxLength = Math.toIntExact(Zstd.compressBound(page.length));
-        buffer = Buffers.ensureCapacity(buffer, HEADER_BYTES + maxLength);
-        int length = HEADER_BYTES
-                + Math.toIntExact(Zstd.compressByteArray(buffer, HEADER_BYTES, maxLength, page, 0, page.length, LEVEL));
-        boolean isSmaller = length <= MAX_SIZE_RATIO * page.length;
-        skippedPageCount = isSmaller ? 0 : Math.min(MAX_SKIPPED_PAGE_COUNT, 2 * skippedPageCount + 1);
-        remainingSkipCount = skippedPageCount;
-        if (!isSmaller) {
-            return page;
-        }
-        wrapHeader(buffer).putInt(MARKER).putInt(page.length);
-        return Arrays.copyOf(buffer, length);
+    PageCompressor(OutputSymbolTables tables) {
+        this.tables = tables;
     }
 
-    /** Reverses {@link #compressPage}. */
-    static byte[] decompressPage(byte[] received) {
-        ByteBuffer header = wrapHeader(received);
-        if (header.getInt() != MARKER) {
-            return received;
+    /** Returns {@code page}, or a compressed copy. After each page in which a column shrinks little, it tries that twice as rarely. */
+    byte[] compressPage(byte[] page, List<TextRange> textRanges) {
+        usedTables.clear();
+        if (page.length > PageEncoder.MAX_PAGE_BYTES) {
+            return page;
         }
-        byte[] page = new byte[header.getInt()];
-        long length =
-                Zstd.decompressByteArray(page, 0, page.length, received, HEADER_BYTES, received.length - HEADER_BYTES);
-        checkState(length == page.length, "a compressed page of %s bytes gave %s bytes", page.length, length);
-        return page;
+        ByteBuffer output = null;
+        int copiedLength = 0;
+        for (TextRange range : textRanges) {
+            if (range.end() - range.start() < MIN_TEXT_BYTES) {
+                continue;
+            }
+            ColumnState column = statesByColumn.computeIfAbsent(range.columnIndex(), _ -> new ColumnState());
+            Table table = findOrSampleTable(column, page, range);
+            if (table == null || --column.remainingSkipCount >= 0) {
+                continue;
+            }
+            output = output == null ? startPage(page) : output;
+            boolean isSmaller = tryAppendText(output, page, copiedLength, range, table);
+            column.skippedPageCount = isSmaller ? 0 : Math.min(MAX_SKIPPED_PAGE_COUNT, 2 * column.skippedPageCount + 1);
+            column.remainingSkipCount = column.skippedPageCount;
+            if (isSmaller) {
+                usedTables.add(table);
+                copiedLength = range.end();
+            }
+        }
+        if (output == null || usedTables.isEmpty()) {
+            return page;
+        }
+        output.putInt(page.length - copiedLength).put(page, copiedLength, page.length - copiedLength);
+        return Arrays.copyOf(buffer, output.position());
     }
 
-    private static ByteBuffer wrapHeader(byte[] page) {
-        return ByteBuffer.wrap(page).order(ByteOrder.LITTLE_ENDIAN);
+    /** Returns the tables that the latest page needs. */
+    List<Table> getUsedTables() {
+        return usedTables;
+    }
+
+    private ByteBuffer startPage(byte[] page) {
+        buffer = Buffers.ensureCapacity(buffer, SymbolEncoder.getMaxEncodedBytes(page.length + RANGE_HEADER_BYTES));
+        return PageDecompressor.wrapPage(buffer)
+                .putInt(PageDecompressor.COMPRESSED_MARKER)
+                .putInt(page.length);
+    }
+
+    /** Appends the page from {@code start} to the end of {@code range}, or returns false if the text shrinks too little. */
+    private boolean tryAppendText(ByteBuffer output, byte[] page, int start, TextRange range, Table table) {
+        int plainByteCount = range.start() - start;
+        int codesStart = output.position() + plainByteCount + RANGE_HEADER_BYTES;
+        int codesEnd = table.encoder().encodeText(page, range.start(), range.end(), buffer, codesStart);
+        if (codesEnd - codesStart > MAX_SIZE_RATIO * (range.end() - range.start())) {
+            return false;
+        }
+        output.putInt(plainByteCount).put(page, start, plainByteCount);
+        output.put((byte) table.index()).putInt(codesEnd - codesStart).position(codesEnd);
+        return true;
+    }
+
+    /** Returns the column's table. While there is none, it adds some of the text to the sample, and trains one when that is full. */
+    private @Nullable Table findOrSampleTable(ColumnState column, byte[] page, TextRange range) {
+        Table table = tables.findTable(range.columnIndex());
+        if (table != null || tables.isFull()) {
+            return table;
+        }
+        int sampleLength = column.sample.length;
+        int byteCount = Math.min(range.end() - range.start(), MAX_SAMPLED_BYTES);
+        column.sample = Arrays.copyOf(column.sample, sampleLength + byteCount);
+        System.arraycopy(page, range.start(), column.sample, sampleLength, byteCount);
+        if (column.sample.length >= SymbolTrainer.SAMPLE_BYTES) {
+            tables.trainTable(range.columnIndex(), column.sample);
+        }
+        return tables.findTable(range.columnIndex());
     }
 }
