@@ -112,6 +112,8 @@ final class UnloggedGrantsTest {
                         state.pins(),
                         new AdmissionPass.Snapshot(List.of(new Admission(1, 1, false)), false, List.of(), 1),
                         state.history(),
-                        state.absentManagers())));
+                        state.absentManagers(),
+                        state.clusterVersion(),
+                        state.stateHash())));
     }
 }

@@ -1,11 +1,15 @@
 package gangway.columnar;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 
 /** File operations that stay correct through a power failure or an unreadable sector. */
@@ -65,5 +69,23 @@ public final class DiskFiles {
             }
         }
         return directory;
+    }
+
+    /** Replaces the contents of {@code path} atomically and durably. */
+    public static void replaceFile(Path path, String text) throws IOException {
+        Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+        Files.writeString(
+                temporaryPath,
+                text,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(path.resolveSibling("."));
+    }
+
+    /** Returns a line with the CRC-32C of {@code body}, followed by {@code body}. */
+    public static String prependChecksum(String body) {
+        return Hashing.crc32c().hashString(body, StandardCharsets.UTF_8) + "\n" + body;
     }
 }

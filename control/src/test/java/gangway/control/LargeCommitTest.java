@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
@@ -42,7 +43,7 @@ final class LargeCommitTest {
     void refusesACommitThatTheSmallestManagerCannotHold() {
         first.performEffects(first.controller.onMessage(
                 "follower",
-                new CoordinatorMessage.RenewalReply("follower", null, null, 9 << 20, 0),
+                new CoordinatorMessage.RenewalReply("follower", null, null, 9 << 20, 0, ClusterVersion.SUPPORTED, true),
                 cluster.getNowMillis()));
 
         first.performEffects(startCommit(first, LARGE_CHANGES));
@@ -85,7 +86,8 @@ final class LargeCommitTest {
         first.performEffects(first.controller.commitTransaction(unsentId, LARGE_CHANGES, List.of()));
         first.performEffects(first.controller.onMessage(
                 "leader",
-                new CoordinatorMessage.RenewalReply("leader", null, null, Long.MAX_VALUE, sentId),
+                new CoordinatorMessage.RenewalReply(
+                        "leader", null, null, Long.MAX_VALUE, sentId, ClusterVersion.SUPPORTED, true),
                 cluster.getNowMillis()));
 
         first.performEffects(first.controller.withdrawCommit(sentId, error));
@@ -114,7 +116,8 @@ final class LargeCommitTest {
 
         List<ManagerMessage> messages = listMessages(first.controller.onMessage(
                 "leader",
-                new CoordinatorMessage.RenewalReply("leader", null, null, Long.MAX_VALUE, requestId),
+                new CoordinatorMessage.RenewalReply(
+                        "leader", null, null, Long.MAX_VALUE, requestId, ClusterVersion.SUPPORTED, true),
                 cluster.getNowMillis()));
 
         assertThat(messages).hasExactlyElementsOfTypes(ManagerMessage.Renewal.class, CommandBatch.class);

@@ -12,10 +12,10 @@ import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.session.SessionStack;
 import gangway.coordinator.warmup.CoordinatorWarmUp;
+import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.RegistrationMonitor;
 import gangway.node.credentials.Credentials;
-import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
@@ -47,10 +47,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
-        endpoint.onMessage(ClusterStop.class, (_, stop) -> {
-            Thread thread = Thread.currentThread();
-            thread.getUncaughtExceptionHandler().uncaughtException(thread, new StartupException(stop.reason()));
-        });
+        endpoint.onMessage(ClusterStop.class, (_, stop) -> NodeCommand.exitWithError(stop.reason()));
         CoordinatorWarmUp warmUp = new CoordinatorWarmUp(endpoint);
         resources.register(warmUp::close);
         Credentials credentials = config.credentials();

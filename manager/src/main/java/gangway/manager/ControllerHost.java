@@ -1,11 +1,13 @@
 package gangway.manager;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.RecoveryPins;
+import gangway.control.state.UnsupportedLogException;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.ReplicationProgress;
@@ -50,6 +52,7 @@ final class ControllerHost implements RaftHost {
         controller =
                 new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, backgroundExecutor);
         controller.setRecoveryPins(RecoveryPins.ALL);
+        controller.setCaughtUp(false);
         recoveryHorizon = new RecoveryHorizon(controller);
         applier = new LogApplier(controller);
         orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
@@ -68,7 +71,14 @@ final class ControllerHost implements RaftHost {
         controller.onConnectionLost(peer.toString(), clock.getAsLong());
     }
 
-    void onTick(ReplicationProgress progress) {
+    int getClusterVersion() {
+        return controller.getState().getClusterId() == 0
+                ? 0
+                : controller.getState().getClusterVersion();
+    }
+
+    void onTick(ReplicationProgress progress, boolean isCaughtUp) {
+        controller.setCaughtUp(isCaughtUp);
         controller.setRecoveryPins(recoveryHorizon.updatePins(progress, clock.getAsLong()));
         controller.onTick(clock.getAsLong());
     }
@@ -146,7 +156,10 @@ final class ControllerHost implements RaftHost {
 
     @Override
     public void applyPayload(byte[] payload) {
-        sendMessages(applier.applyEntry(payload, clock.getAsLong()));
+        List<OutboundMessage> messages = applier.applyEntry(payload, clock.getAsLong());
+        UnsupportedLogException.requireKnownVersion(getClusterVersion());
+        ClusterVersion.activate(getClusterVersion());
+        sendMessages(messages);
         reportLeadership();
     }
 
@@ -182,6 +195,11 @@ final class ControllerHost implements RaftHost {
 
     private void reportLeadership() {
         if (unreportedTerm != 0 && !applier.isAwaitingConversion()) {
+            if (getClusterVersion() != 0 && !ClusterVersion.SUPPORTED.contains(getClusterVersion())) {
+                throw new UnsupportedLogException(
+                        ClusterVersion.SUPPORTED.describeRefusal("the managers' log", getClusterVersion()));
+            }
+            ClusterVersion.activate(getClusterVersion());
             sendMessages(controller.onLeadershipGained(unreportedTerm, clock.getAsLong()));
             unreportedTerm = 0;
         }

@@ -2,6 +2,7 @@ package gangway.manager;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DiskFiles;
 import gangway.control.catalog.Catalog;
 import gangway.control.manager.ManagerController;
@@ -133,6 +134,7 @@ public final class ForcedRecovery {
 
     private static ClusterStateMachine replayLog(StoredState log) {
         ManagerController controller = new ManagerController("recovery", _ -> {}, Runnable::run);
+        controller.ignoreStateHashes();
         LogApplier applier = new LogApplier(controller);
         if (log.snapshot().position().index() > 0) {
             applier.prepareRestore(log.snapshot().state()).run();
@@ -143,6 +145,7 @@ public final class ForcedRecovery {
             }
         }
         applier.convertReleasedState();
+        ClusterVersion.activate(controller.getState().getClusterVersion());
         return controller.getState();
     }
 

@@ -1,5 +1,7 @@
 package gangway.manager;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.catalog.RepairWarmUp;
@@ -9,11 +11,14 @@ import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.control.state.AdmissionPass;
+import gangway.control.state.UnsupportedLogException;
 import gangway.manager.raft.DiskWrite;
 import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.store.RaftFiles;
+import gangway.node.ClusterVersionFile;
+import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
@@ -58,6 +63,7 @@ public final class ManagerNode implements AutoCloseable {
     private final ManagerGroup group;
     private final RpcEndpoint endpoint;
     private final PeerNetwork peers;
+    private final ClusterVersionFile versionFile;
     private @Nullable ManagerReplica openReplica;
     private @Nullable Status loggedStatus;
     private boolean isStepScheduled;
@@ -69,6 +75,7 @@ public final class ManagerNode implements AutoCloseable {
 
     private ManagerNode(NodeConfig config) throws IOException {
         this.config = config;
+        versionFile = new ClusterVersionFile(config.dataDirectory());
         group = ManagerGroup.fromConfig(config);
         endpoint = RpcEndpoint.bind(config);
         peers = new PeerNetwork(endpoint, group);
@@ -223,6 +230,8 @@ public final class ManagerNode implements AutoCloseable {
         } else if (Throwables.getRootCause(exception) instanceof AdmissionPass.UnloggedGrantsException cause
                 && tryDiscardSnapshot()) {
             LOG.warn("Copying the leader's state, because {}", cause.getMessage());
+        } else if (Throwables.getRootCause(exception) instanceof UnsupportedLogException cause) {
+            NodeCommand.exitWithError(requireNonNull(cause.getMessage()));
         } else {
             // The state machine is deterministic, so reloading it would fail in the same way.
             Thread thread = Thread.currentThread();
@@ -251,9 +260,14 @@ public final class ManagerNode implements AutoCloseable {
             handleEvent(replica -> {
                 replica.raft().setPriority(connectivity.computePriority(getTimeMillis()));
                 replica.raft().onTick(getTimeMillis());
-                replica.controller().onTick(replica.raft().getReplicationProgress());
-                logStatus(replica.raft().getStatus());
+                Status status = replica.raft().getStatus();
+                replica.controller()
+                        .onTick(
+                                replica.raft().getReplicationProgress(),
+                                status == Status.FOLLOWING || status == Status.LEADING);
+                logStatus(status);
             });
+            versionFile.activateVersion(getClusterVersion());
             String stopReason = closeIfHistoryIsLost();
             if (stopReason != null) {
                 Uninterruptibles.sleepUninterruptibly(STOP_NOTICE_PERIOD);
@@ -287,6 +301,10 @@ public final class ManagerNode implements AutoCloseable {
             LOG.warn("Cannot mark the Raft log as damaged: {}", exception.toString());
         }
         return reason;
+    }
+
+    private synchronized int getClusterVersion() {
+        return openReplica == null ? 0 : openReplica.controller().getClusterVersion();
     }
 
     private synchronized boolean isReplaying() {

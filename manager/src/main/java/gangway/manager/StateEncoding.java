@@ -1,7 +1,9 @@
 package gangway.manager;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.protocol.LogEntry;
 import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.UnsupportedLogException;
 import gangway.migration.ReleasedState;
 import gangway.rpc.codec.ByteReader;
 import gangway.rpc.codec.ByteWriter;
@@ -14,9 +16,12 @@ import java.util.Arrays;
  * <pre>
  * int8 0 | int8 format version | record
  * </pre>
+ *
+ * <p>The format version rises with the cluster version, so that an earlier release decodes no further.
  */
 final class StateEncoding {
     private static final int HEADER_BYTES = 2;
+    private static final int FORMAT_VERSION_OFFSET = LogEntry.CURRENT_FORMAT_VERSION - ClusterVersion.FIRST;
     private static final Codec<LogEntry> ENTRY_CODEC = Codec.of(LogEntry.class);
     private static final Codec<ClusterSnapshot> SNAPSHOT_CODEC = Codec.of(ClusterSnapshot.class);
 
@@ -27,11 +32,11 @@ final class StateEncoding {
     }
 
     static byte[] encodeEntry(LogEntry entry) {
-        return encodeRecord(ENTRY_CODEC, entry);
+        return encodeRecord(ENTRY_CODEC, entry, entry.clusterVersion());
     }
 
     static byte[] encodeSnapshot(ClusterSnapshot snapshot) {
-        return encodeRecord(SNAPSHOT_CODEC, snapshot);
+        return encodeRecord(SNAPSHOT_CODEC, snapshot, snapshot.clusterVersion());
     }
 
     static LogEntry decodeEntry(byte[] bytes) {
@@ -62,15 +67,18 @@ final class StateEncoding {
         return reader.readSigned();
     }
 
-    private static byte[] encodeRecord(Codec<?> codec, Record value) {
+    private static byte[] encodeRecord(Codec<?> codec, Record value, int clusterVersion) {
         ByteWriter writer = new ByteWriter(0);
         writer.writeByte(0);
-        writer.writeByte(LogEntry.CURRENT_FORMAT_VERSION);
+        writer.writeByte(FORMAT_VERSION_OFFSET + Math.max(clusterVersion, ClusterVersion.FIRST));
         codec.write(writer, value);
         return Arrays.copyOf(writer.getArray(), writer.getLength());
     }
 
     private static ByteReader openRecord(byte[] bytes) {
+        if (hasCurrentFormat(bytes)) {
+            UnsupportedLogException.requireKnownVersion(Byte.toUnsignedInt(bytes[1]) - FORMAT_VERSION_OFFSET);
+        }
         int offset = hasCurrentFormat(bytes) ? HEADER_BYTES : 0;
         return new ByteReader(bytes, offset, bytes.length - offset);
     }

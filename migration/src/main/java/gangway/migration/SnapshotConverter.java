@@ -25,6 +25,8 @@ final class SnapshotConverter {
                 List.of(),
                 AdmissionPass.Snapshot.EMPTY,
                 null,
-                Map.of());
+                Map.of(),
+                0,
+                0);
     }
 }

@@ -158,6 +158,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         NodeConfig config = createConfig();
         try (Closeable _ = openDataDirectory()) {
             configureLog();
+            new ClusterVersionFile(dataDirectory).requireSupportedVersion();
             AutoCloseable node = startNode(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
             LOG.info("Started {} on {}:{}", config.name(), config.advertisedHost(), port);
@@ -193,6 +194,12 @@ public abstract class NodeCommand implements Callable<Integer> {
             throw new StartupException("another process is using --data-directory " + directory);
         }
         return lockFile;
+    }
+
+    /** Logs {@code reason} and ends a node's process at once. The caller must be a platform thread. */
+    public static void exitWithError(String reason) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, new StartupException(reason));
     }
 
     private static void closeNode(AutoCloseable node) {

@@ -3,6 +3,7 @@ package gangway.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.protocol.CoordinatorMessage;
@@ -96,7 +97,9 @@ public final class RpcEndpoint implements AutoCloseable {
                 config.advertisedHost(),
                 Math.clamp(coreCount / CORES_PER_IO_THREAD, 1, MAX_IO_THREADS),
                 LIVENESS_TIMEOUT,
-                config.credentials() == null ? null : config.credentials().sslContext()));
+                config.credentials() == null ? null : config.credentials().sslContext(),
+                ClusterVersion.SUPPORTED.oldest(),
+                ClusterVersion.SUPPORTED.newest()));
     }
 
     /** Starts to accept connections. */

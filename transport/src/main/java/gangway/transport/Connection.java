@@ -167,7 +167,7 @@ final class Connection implements FrameDecoder.Sink {
             transport.deliverFrame(requireNonNull(peer), knownHandshake.clusterId(), payload, this::sendFrame);
             return;
         }
-        Handshake handshake = Handshake.decode(payload);
+        Handshake handshake = transport.decodeHandshake(payload);
         peerHandshake = handshake;
         KeepAlive.AFTER_HANDSHAKE.configureSocket(
                 (SocketChannel) requireNonNull(key).channel());

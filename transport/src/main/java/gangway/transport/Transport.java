@@ -71,7 +71,12 @@ public final class Transport implements AutoCloseable {
         }
         localAddress =
                 new NodeAddress(config.advertisedHost(), serverChannel.socket().getLocalPort());
-        handshake = new Handshake(localAddress, ThreadLocalRandom.current().nextLong(), 0);
+        handshake = new Handshake(
+                localAddress,
+                ThreadLocalRandom.current().nextLong(),
+                0,
+                config.oldestVersion(),
+                config.newestVersion());
         Duration tickInterval = config.livenessTimeout().dividedBy(Connection.CLOSE_AFTER_TICKS);
         for (int index = 0; index < config.ioThreadCount(); index++) {
             loops.add(new EventLoop("io-" + index, tickInterval));
@@ -88,7 +93,7 @@ public final class Transport implements AutoCloseable {
 
     /** From now on, refuses the frames of another cluster's nodes, which may know this address as one of their own. */
     public void setClusterId(long clusterId) {
-        handshake = new Handshake(localAddress, handshake.bootId(), clusterId);
+        handshake = handshake.withClusterId(clusterId);
     }
 
     public void ensureConnection(NodeAddress peer) {
@@ -193,6 +198,12 @@ public final class Transport implements AutoCloseable {
                 Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
             }
         }
+    }
+
+    Handshake decodeHandshake(ByteBuffer payload) throws ProtocolException {
+        Handshake peerHandshake = Handshake.decode(payload);
+        handshake.requireCommonVersion(peerHandshake);
+        return peerHandshake;
     }
 
     void registerInbound(Handshake peerHandshake, Connection connection) {

@@ -43,7 +43,8 @@ final class TransportTest {
 
         Node(int port, Duration livenessTimeout, SSLContext sslContext) throws IOException {
             transport = new Transport(
-                    new TransportConfig(toSocketAddress(port), "127.0.0.1", 2, livenessTimeout, sslContext), this);
+                    new TransportConfig(toSocketAddress(port), "127.0.0.1", 2, livenessTimeout, sslContext, 1, 1),
+                    this);
             transport.startAccepting();
             address = transport.getLocalAddress();
         }
@@ -151,7 +152,7 @@ final class TransportTest {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 Node restartedPeer = new Node(0, LONG_TIMEOUT);
                 SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
-            oldSocket.write(new Handshake(restartedPeer.address, 1, 0)
+            oldSocket.write(new Handshake(restartedPeer.address, 1, 0, 1, 1)
                     .toFrame()
                     .listParts()
                     .getFirst());
@@ -171,7 +172,7 @@ final class TransportTest {
                 SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()));
                 SocketChannel newSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
             Handshake handshake = new Handshake(
-                    new NodeAddress("127.0.0.1", oldSocket.socket().getLocalPort()), 1, 0);
+                    new NodeAddress("127.0.0.1", oldSocket.socket().getLocalPort()), 1, 0, 1, 1);
             for (SocketChannel socket : List.of(oldSocket, newSocket)) {
                 socket.write(handshake.toFrame().listParts().getFirst());
                 socket.write(SMALL_FRAME.listParts().getFirst());
@@ -208,7 +209,7 @@ final class TransportTest {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {
             Handshake handshake =
-                    new Handshake(new NodeAddress("127.0.0.1", socket.socket().getLocalPort()), 1, 0);
+                    new Handshake(new NodeAddress("127.0.0.1", socket.socket().getLocalPort()), 1, 0, 1, 1);
             socket.write(handshake.toFrame().listParts().getFirst());
             socket.write(SMALL_FRAME.listParts().getFirst());
             node.payloads.take();

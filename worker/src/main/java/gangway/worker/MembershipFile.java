@@ -3,7 +3,6 @@ package gangway.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import gangway.columnar.DiskFiles;
 import gangway.node.options.StartupException;
@@ -11,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -65,15 +63,8 @@ final class MembershipFile {
     void storeClusterId(long newClusterId) throws IOException {
         clusterId = newClusterId;
         for (Path path : invalidCopies) {
-            Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
-            Files.writeString(
-                    temporaryPath,
-                    prependChecksum(FORMAT_VERSION + "\n" + clusterId + "\n" + workerName),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-            DiskFiles.syncPath(path.resolveSibling("."));
+            DiskFiles.replaceFile(
+                    path, DiskFiles.prependChecksum(FORMAT_VERSION + "\n" + clusterId + "\n" + workerName));
         }
         invalidCopies.clear();
     }
@@ -82,7 +73,7 @@ final class MembershipFile {
     private boolean readCopy(Path path) throws IOException {
         String text = new String(DiskFiles.readDespiteErrors(path).bytes(), UTF_8);
         String body = text.substring(text.indexOf('\n') + 1);
-        if (!text.equals(prependChecksum(body))) {
+        if (!text.equals(DiskFiles.prependChecksum(body))) {
             LOG.warn("{} has a checksum mismatch, and will be rewritten", path);
             return false;
         }
@@ -97,9 +88,5 @@ final class MembershipFile {
         }
         clusterId = Long.parseLong(lines.get(1));
         return true;
-    }
-
-    private static String prependChecksum(String body) {
-        return Hashing.crc32c().hashString(body, UTF_8) + "\n" + body;
     }
 }

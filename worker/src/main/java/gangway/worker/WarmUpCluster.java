@@ -2,6 +2,7 @@ package gangway.worker;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.ManagerMessage;
@@ -102,7 +103,8 @@ final class WarmUpCluster implements AutoCloseable {
                             REGISTRATION_INDEX,
                             null,
                             HistoryPosition.START,
-                            Long.MAX_VALUE));
+                            Long.MAX_VALUE,
+                            ClusterVersion.FIRST));
             endpoint.send(sender, new WorkerMessage.CoordinatorHeartbeat(0));
         }
     }

@@ -6,6 +6,7 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
 import gangway.control.worker.WorkerController;
+import gangway.node.ClusterVersionFile;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.node.PlannedStop;
@@ -100,7 +101,11 @@ public final class WorkerNode implements AutoCloseable {
                 config.managers().stream().map(NodeAddress::toString).toList(),
                 positionFile.readPosition(membership.getClusterId()),
                 store::getMaxWriteId);
-        storePosition = () -> positionFile.storePosition(membership.getClusterId(), controller.getPosition());
+        ClusterVersionFile versionFile = new ClusterVersionFile(directory);
+        storePosition = () -> {
+            versionFile.activateVersion(controller.getClusterVersion());
+            positionFile.storePosition(membership.getClusterId(), controller.getPosition());
+        };
         long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
         memoryPool = new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity());
         SendWindow sendWindow = SendWindow.create(endpoint, timer, options.coreCount());

@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import gangway.columnar.ClusterVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +22,52 @@ public record WorkerIdentity(
         int coreCount,
         @Nullable String version,
         @Nullable Long intactBootId,
-        @Nullable String rack) {
+        @Nullable String rack,
+        ClusterVersion.Range supportedVersions) {
+    public WorkerIdentity {
+        // A boot of release 0.5.0 or earlier decodes it as null.
+        supportedVersions = supportedVersions == null ? ClusterVersion.Range.FIRST_ONLY : supportedVersions;
+    }
+
     public WorkerIdentity(String name, long bootId, String address, String host, int threadCapacity, int coreCount) {
-        this(name, bootId, address, host, threadCapacity, coreCount, ReleaseVersion.CURRENT, null, null);
+        this(
+                name,
+                bootId,
+                address,
+                host,
+                threadCapacity,
+                coreCount,
+                ReleaseVersion.CURRENT,
+                null,
+                null,
+                ClusterVersion.SUPPORTED);
     }
 
     public WorkerIdentity withIntactBootId(@Nullable Long earlierBootId) {
-        return new WorkerIdentity(name, bootId, address, host, threadCapacity, coreCount, version, earlierBootId, rack);
+        return new WorkerIdentity(
+                name,
+                bootId,
+                address,
+                host,
+                threadCapacity,
+                coreCount,
+                version,
+                earlierBootId,
+                rack,
+                supportedVersions);
     }
 
     public WorkerIdentity withRack(@Nullable String rackName) {
         return new WorkerIdentity(
-                name, bootId, address, host, threadCapacity, coreCount, version, intactBootId, rackName);
+                name,
+                bootId,
+                address,
+                host,
+                threadCapacity,
+                coreCount,
+                version,
+                intactBootId,
+                rackName,
+                supportedVersions);
     }
 }

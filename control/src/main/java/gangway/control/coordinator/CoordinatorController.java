@@ -71,6 +71,7 @@ public final class CoordinatorController {
 
     private @Nullable CatalogDownload download;
     private final AtomicLong lastId = new AtomicLong();
+    private int clusterVersion;
     private long lastObjectNumber;
     private long nextWorkerHeartbeatAtMillis = Long.MIN_VALUE;
 
@@ -247,6 +248,11 @@ public final class CoordinatorController {
             case CoordinatorMessage.HealthChange change ->
                 effects.add(new CoordinatorEffect.HealthUpdated(change.health()));
             case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
+            case CoordinatorMessage.RegistrationRefusal refusal -> {
+                if (refusal.bootId() == bootId) {
+                    effects.add(new CoordinatorEffect.RegistrationRefused(refusal.reason()));
+                }
+            }
         }
         return drainEffects();
     }
@@ -254,6 +260,11 @@ public final class CoordinatorController {
     /** Returns the epoch of the latest events. Unlike a catalog version, it does not recur after a forced recovery. */
     public long getEpochId() {
         return channel.getEpochId();
+    }
+
+    /** Returns a cluster version that is at least that of every event so far, or 0. */
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     public long getClusterId() {
@@ -283,6 +294,7 @@ public final class CoordinatorController {
         if (batch.bootId() != bootId || batch.coordinatorId() < getCoordinatorId()) {
             return;
         }
+        clusterVersion = Math.max(clusterVersion, batch.clusterVersion());
         if (batch.coordinatorId() > getCoordinatorId() && getCoordinatorId() != 0) {
             download = null;
             effects.add(new CoordinatorEffect.SnapshotsLost());

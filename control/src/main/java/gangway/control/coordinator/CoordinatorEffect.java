@@ -40,6 +40,9 @@ public sealed interface CoordinatorEffect {
 
     record DrainStarted() implements CoordinatorEffect {}
 
+    /** The host reports {@code reason} and exits. */
+    record RegistrationRefused(String reason) implements CoordinatorEffect {}
+
     record TicketsErased(Event.TicketsErased erasure) implements CoordinatorEffect {}
 
     record HealthUpdated(ClusterHealth health) implements CoordinatorEffect {}

@@ -26,7 +26,7 @@ final class ManagerChannel {
     /** While this many bytes of commands are unacknowledged, further ones wait. */
     private static final long WINDOW_BYTES = 4 << 20;
 
-    private record Contact(String name, @Nullable String version, long heardAtMillis, long maxCommitBytes) {}
+    private record Contact(CoordinatorMessage.RenewalReply reply, long heardAtMillis) {}
 
     private final CoordinatorIdentity identity;
     private final List<String> managerAddresses;
@@ -104,7 +104,7 @@ final class ManagerChannel {
     /** Returns the largest estimated size of a commit that every manager that has replied can hold. */
     long getMaxCommitBytes() {
         return contactsByAddress.values().stream()
-                .mapToLong(Contact::maxCommitBytes)
+                .mapToLong(contact -> contact.reply().maxCommitBytes())
                 .reduce(CommandBatch.MAX_COMMIT_BYTES, Math::min);
     }
 
@@ -178,8 +178,7 @@ final class ManagerChannel {
     }
 
     void onRenewalReply(String sender, CoordinatorMessage.RenewalReply reply, long nowMillis) {
-        contactsByAddress.put(
-                sender, new Contact(reply.managerName(), reply.version(), nowMillis, reply.maxCommitBytes()));
+        contactsByAddress.put(sender, new Contact(reply, nowMillis));
     }
 
     void onTick(long nowMillis) {
@@ -211,13 +210,20 @@ final class ManagerChannel {
         List<ManagerStatus> managers = new ArrayList<>();
         contactsByAddress.forEach((address, contact) -> {
             boolean isAlive = nowMillis - contact.heardAtMillis() < MANAGER_TIMEOUT_MILLIS;
+            CoordinatorMessage.RenewalReply reply = contact.reply();
             managers.add(new ManagerStatus(
-                    contact.name(), address, isAlive, isAlive && address.equals(leaderAddress), contact.version()));
+                    reply.managerName(),
+                    address,
+                    isAlive,
+                    isAlive && address.equals(leaderAddress),
+                    reply.version(),
+                    reply.supportedVersions(),
+                    reply.isCaughtUp()));
         });
         managerAddresses.stream()
                 .filter(address -> !contactsByAddress.containsKey(address))
                 .limit(Math.max(0, managerAddresses.size() - contactsByAddress.size()))
-                .forEach(address -> managers.add(new ManagerStatus(address, address, false, false, null)));
+                .forEach(address -> managers.add(new ManagerStatus(address, address, false, false, null, null, false)));
         return managers;
     }
 

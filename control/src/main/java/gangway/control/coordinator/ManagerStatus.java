@@ -1,5 +1,6 @@
 package gangway.control.coordinator;
 
+import gangway.columnar.ClusterVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +13,6 @@ public record ManagerStatus(
         String address,
         boolean isAlive,
         boolean isLeader,
-        @Nullable String version) {}
+        @Nullable String version,
+        ClusterVersion.@Nullable Range supportedVersions,
+        boolean isCaughtUp) {}

@@ -100,8 +100,24 @@ final class CoordinatorMonitor {
         sendEvents(coordinator, timeMillis);
     }
 
+    /** Answers a coordinator whose release does not support the cluster version. A follower's version may be outdated. */
+    void refuseRelease(ManagerMessage.Renewal renewal) {
+        CoordinatorIdentity identity = renewal.identity();
+        if (context.canRefuseRelease() && !context.isForeign(renewal.clusterId())) {
+            context.messages.add(new OutboundMessage.ToCoordinator(
+                    identity.address(),
+                    new CoordinatorMessage.RegistrationRefusal(
+                            identity.bootId(),
+                            identity.supportedVersions()
+                                    .describeRefusal("the cluster", context.state.getClusterVersion()))));
+        }
+    }
+
     /** Sends the events that this leader has not sent yet, or an empty batch. */
     void sendEvents(CoordinatorRecord coordinator, long timeMillis) {
+        if (!coordinator.getIdentity().supportedVersions().contains(context.state.getClusterVersion())) {
+            return; // Its next renewal is refused.
+        }
         Progress progress = getProgress(coordinator, timeMillis);
         progress.sentEventNumber = Math.max(progress.sentEventNumber, coordinator.getAcknowledgedEventNumber());
         CoordinatorIdentity identity = coordinator.getIdentity();
@@ -126,7 +142,8 @@ final class CoordinatorMonitor {
                     firstEventNumber,
                     events.stream()
                             .map(event -> context.forecasts.addForecast(context.state, event))
-                            .toList());
+                            .toList(),
+                    context.state.getClusterVersion());
             context.messages.add(new OutboundMessage.ToCoordinator(identity.address(), batch));
         } while (progress.sentEventNumber < coordinator.getLastEventNumber());
     }

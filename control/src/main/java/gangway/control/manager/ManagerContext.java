@@ -31,6 +31,11 @@ final class ManagerContext {
         return leaderTerm != NOT_LEADER;
     }
 
+    /** Returns whether the state's cluster version is current. A new cluster gets its version from the first entry. */
+    boolean canRefuseRelease() {
+        return isLeader() && state.getClusterId() != 0;
+    }
+
     /** Returns whether a node with {@code clusterId} has registered with a different cluster. */
     boolean isForeign(long clusterId) {
         return clusterId != 0 && clusterId != state.getClusterId();

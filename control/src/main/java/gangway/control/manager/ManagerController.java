@@ -1,6 +1,7 @@
 package gangway.control.manager;
 
 import com.google.common.collect.Sets;
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ReleaseVersion;
@@ -20,6 +21,7 @@ import gangway.control.protocol.WorkerMessage;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
+import gangway.control.state.UnsupportedLogException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,8 @@ public final class ManagerController {
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
     private boolean hasNewEvidence;
+    private boolean isCaughtUp = true;
+    private boolean checksStateHashes = true;
 
     /** Applies only to the absent managers from which it was derived, so it is not queued with the other proposals. */
     private LogRecord.@Nullable SetAbsentManagers absenceChange;
@@ -119,13 +123,18 @@ public final class ManagerController {
                     context.proposals.add(batch);
                 }
             }
+            case ManagerMessage.Renewal renewal
+            when !renewal.identity().supportedVersions().contains(context.state.getClusterVersion()) ->
+                coordinatorMonitor.refuseRelease(renewal);
             case ManagerMessage.Renewal renewal -> {
                 var reply = new CoordinatorMessage.RenewalReply(
                         name,
                         ReleaseVersion.CURRENT,
                         context.isLeader() ? health : null,
                         Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COMMIT_BYTE,
-                        largeCommits.onRenewal(renewal, timeMillis));
+                        largeCommits.onRenewal(renewal, timeMillis),
+                        ClusterVersion.SUPPORTED,
+                        isCaughtUp);
                 context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 coordinatorMonitor.onRenewal(renewal, timeMillis);
             }
@@ -180,6 +189,7 @@ public final class ManagerController {
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()
+                        || isFirstEntryDue()
                         || absenceChange != null
                         || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
     }
@@ -215,11 +225,30 @@ public final class ManagerController {
                 LogEntry.CURRENT_POLICY_VERSION,
                 context.state.getLastAdmissions(),
                 LogEntry.CURRENT_RULE_VERSION,
-                epochId);
+                epochId,
+                context.state.getClusterId() == 0
+                        ? ClusterVersion.SUPPORTED.newest()
+                        : context.state.getClusterVersion(),
+                context.state.getStateHash());
     }
 
-    /** Applies a committed entry. Every manager applies every entry, in log order. */
+    /** Lets a forced recovery replay a log that no available release reproduces exactly. */
+    public void ignoreStateHashes() {
+        checksStateHashes = false;
+    }
+
+    /** Sets {@link CoordinatorMessage.RenewalReply#isCaughtUp}. */
+    public void setCaughtUp(boolean isCaughtUp) {
+        this.isCaughtUp = isCaughtUp;
+    }
+
+    /**
+     * Applies a committed entry. Every manager applies every entry, in log order.
+     *
+     * @throws UnsupportedLogException if the leader derived another state from the previous entry
+     */
     public List<OutboundMessage> applyEntry(LogEntry entry, long nowMillis) {
+        checkStateHash(entry.previousStateHash());
         Map<Integer, AbsentManager> previousAbsentManagers = context.state.getAbsentManagers();
         List<CoordinatorRecord> notifiedCoordinators = context.state.applyEntry(entry);
         if (!context.state.getAbsentManagers().equals(previousAbsentManagers)) {
@@ -270,6 +299,21 @@ public final class ManagerController {
         absenceChange = managersByMember.equals(context.state.getAbsentManagers())
                 ? null
                 : new LogRecord.SetAbsentManagers(managersByMember);
+    }
+
+    /** No node of this release can register before the first entry has set the cluster version, unless it supports the first. */
+    private boolean isFirstEntryDue() {
+        return context.state.getClusterId() == 0 && !ClusterVersion.SUPPORTED.contains(ClusterVersion.FIRST);
+    }
+
+    private void checkStateHash(long leaderHash) {
+        long ownHash = context.state.getStateHash();
+        if (checksStateHashes && leaderHash != 0 && ownHash != 0 && leaderHash != ownHash) {
+            throw new UnsupportedLogException(
+                    ("this manager's state has diverged: at state index %s its hash is %016x, but the leader logged %016x;"
+                                    + " start it with the release of that leader and, if it stops again, with an empty data directory")
+                            .formatted(context.state.getStateIndex(), ownHash, leaderHash));
+        }
     }
 
     private Supplier<ReadResult> prepareRead(ReadRequest request) {

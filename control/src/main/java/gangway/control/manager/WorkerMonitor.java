@@ -1,5 +1,6 @@
 package gangway.control.manager;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.RepairPlanner;
@@ -135,6 +136,10 @@ final class WorkerMonitor {
             return "the data directory belongs to cluster %s, but the managers serve cluster %s"
                     .formatted(heartbeat.clusterId(), context.state.getClusterId());
         }
+        ClusterVersion.Range supportedVersions = heartbeat.identity().supportedVersions();
+        if (context.canRefuseRelease() && !supportedVersions.contains(context.state.getClusterVersion())) {
+            return supportedVersions.describeRefusal("the cluster", context.state.getClusterVersion());
+        }
         int threadCapacity = heartbeat.identity().threadCapacity();
         Team team = context.state.getCatalog().findTeamAboveCapacity(threadCapacity);
         return team == null
@@ -160,7 +165,8 @@ final class WorkerMonitor {
                         state.listOpenWriteIds().stream()
                                 .filter(writeId -> writeId > worker.durableSinceIndex())
                                 .min(Long::compare)
-                                .orElse(Long.MAX_VALUE)));
+                                .orElse(Long.MAX_VALUE),
+                        state.getClusterVersion()));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);

@@ -83,4 +83,7 @@ public sealed interface Command {
 
     /** Changes the priority of a ticket if it is queued. */
     record SetPriority(long ticketId, Priority priority) implements Command {}
+
+    /** Raises the cluster version, unless a worker or a coordinator with a lease does not support {@code clusterVersion}. */
+    record FinalizeUpgrade(int clusterVersion) implements Command {}
 }

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.ReleaseVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param version its release; null for a boot of a release before 0.4.0
  */
 public record CoordinatorIdentity(
-        String name, long bootId, String address, @Nullable String version) {
+        String name, long bootId, String address, @Nullable String version, ClusterVersion.Range supportedVersions) {
+    public CoordinatorIdentity {
+        // A boot of release 0.5.0 or earlier decodes it as null.
+        supportedVersions = supportedVersions == null ? ClusterVersion.Range.FIRST_ONLY : supportedVersions;
+    }
+
     public CoordinatorIdentity(String name, long bootId, String address) {
-        this(name, bootId, address, ReleaseVersion.CURRENT);
+        this(name, bootId, address, ReleaseVersion.CURRENT, ClusterVersion.SUPPORTED);
     }
 }

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.CatalogChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ public sealed interface CoordinatorMessage {
             int coordinatorId,
             long appliedCommandNumber,
             long firstEventNumber,
-            List<Event> events)
+            List<Event> events,
+            int clusterVersion)
             implements CoordinatorMessage {}
 
     /**
@@ -28,13 +30,16 @@ public sealed interface CoordinatorMessage {
      *
      * @param maxCommitBytes the largest estimated size of a commit that this manager's heap can hold
      * @param permittedCommitId the renewal's {@code largeCommitId} if the coordinator may send that commit, otherwise 0
+     * @param isCaughtUp whether this manager votes, and follows a leader or is one
      */
     record RenewalReply(
             String managerName,
             @Nullable String version,
             @Nullable ClusterHealth health,
             long maxCommitBytes,
-            long permittedCommitId)
+            long permittedCommitId,
+            ClusterVersion.Range supportedVersions,
+            boolean isCaughtUp)
             implements CoordinatorMessage {}
 
     /** The leader's verdict has changed. */
@@ -43,6 +48,8 @@ public sealed interface CoordinatorMessage {
     record CatalogReply(
             long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)
             implements CoordinatorMessage {}
+
+    record RegistrationRefusal(long bootId, String reason) implements CoordinatorMessage {}
 
     record ReadReply(long bootId, long requestId, ReadResult result) implements CoordinatorMessage {}
 }

@@ -17,7 +17,8 @@ public sealed interface WorkerMessage {
             long registrationIndex,
             @Nullable LiveGrants liveGrants,
             HistoryPosition position,
-            long oldestOpenWriteId)
+            long oldestOpenWriteId,
+            int clusterVersion)
             implements WorkerMessage {}
 
     /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */

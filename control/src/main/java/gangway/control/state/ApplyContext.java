@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.protocol.LogEntry;
 
 /** The index and times of the record that is being applied. */
@@ -8,4 +9,5 @@ final class ApplyContext {
     long clusterTimeMillis;
     long wallTimeMillis;
     int ruleVersion = LogEntry.CURRENT_RULE_VERSION;
+    int clusterVersion = ClusterVersion.FIRST;
 }

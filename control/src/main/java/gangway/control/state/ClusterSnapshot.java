@@ -24,7 +24,9 @@ public record ClusterSnapshot(
         List<SnapshotPins.Pin> pins,
         AdmissionPass.Snapshot admissionPass,
         LogHistory.@Nullable Snapshot history,
-        Map<Integer, AbsentManager> absentManagers) {
+        Map<Integer, AbsentManager> absentManagers,
+        int clusterVersion,
+        long stateHash) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final long INDEXES_PER_MILLISECOND = 1_000;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
@@ -53,7 +55,9 @@ public record ClusterSnapshot(
                 pins,
                 admissionPass,
                 null,
-                Map.of());
+                Map.of(),
+                clusterVersion,
+                0);
     }
 
     /** The lost history may include another recovery. No counter grows as fast as the clock, which is therefore above its ids too. */

@@ -1,6 +1,7 @@
 package gangway.control.state;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
@@ -57,7 +58,9 @@ public final class ClusterStateMachine {
             List.of(),
             AdmissionPass.Snapshot.EMPTY,
             null,
-            Map.of());
+            Map.of(),
+            ClusterVersion.FIRST,
+            0);
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
@@ -77,6 +80,7 @@ public final class ClusterStateMachine {
     private final List<LostWrites> lostWrites;
     private long clusterId;
     private long erasureCount;
+    private long stateHash;
     private Map<Integer, AbsentManager> absentManagers;
 
     public ClusterStateMachine() {
@@ -85,6 +89,8 @@ public final class ClusterStateMachine {
 
     public ClusterStateMachine(ClusterSnapshot snapshot) {
         clusterId = snapshot.clusterId();
+        stateHash = snapshot.stateHash();
+        raiseClusterVersion(snapshot.clusterVersion());
         context.stateIndex = snapshot.stateIndex();
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         lostWrites = snapshot.lostWrites();
@@ -113,6 +119,8 @@ public final class ClusterStateMachine {
             clusterId = entry.wallTimeMillis();
         }
         context.ruleVersion = entry.ruleVersion();
+        raiseClusterVersion(entry.clusterVersion());
+        Catalog previousCatalog = getCatalog();
         admissionPass.completePreviousPass(entry, getCatalog());
         applyClockStep(entry);
         history.enterEpoch(entry.epochId(), listOpenWriteIds());
@@ -129,7 +137,30 @@ public final class ClusterStateMachine {
         commits.sendDeferredReplies();
         admissionPass.runPass(entry, getCatalog());
         history.recordWrites(listOpenWriteIds());
+        long outcomeHash = hashOutcome(previousCatalog);
+        // The snapshots of release 0.5.0 have no hash, so its entries yield none either.
+        stateHash = entry.clusterVersion() == 0 ? 0 : outcomeHash;
         return coordinators.drainNotifiedCoordinators();
+    }
+
+    private long hashOutcome(Catalog previousCatalog) {
+        StateHasher hasher = coordinators.hasher;
+        hasher.addValue(context.stateIndex);
+        hasher.addValue(context.clusterVersion);
+        hasher.addValue(tickets.listTickets().size());
+        hasher.addValue(getGrantCount());
+        hasher.addValue(pins.listPins().size());
+        hasher.addCatalogChange(previousCatalog, getCatalog());
+        return hasher.finishEntry();
+    }
+
+    /** Returns the {@link LogEntry#previousStateHash} of the next entry. */
+    public long getStateHash() {
+        return stateHash;
+    }
+
+    public int getClusterVersion() {
+        return context.clusterVersion;
     }
 
     /** Moves the times of unfinished tickets with the leader's wall clock, so that their durations exclude its steps. */
@@ -284,7 +315,9 @@ public final class ClusterStateMachine {
                 pins.listPins(),
                 admissionPass.createSnapshot(),
                 history.createSnapshot(),
-                absentManagers);
+                absentManagers,
+                context.clusterVersion,
+                stateHash);
     }
 
     /**
@@ -351,12 +384,36 @@ public final class ClusterStateMachine {
                 new TicketEraser(context, tickets, coordinators).eraseTickets(ticketIds);
                 erasureCount++;
             }
-            case Command.ResumeLease() -> startLease(coordinator);
+            case Command.ResumeLease() -> {
+                if (coordinator.getIdentity().supportedVersions().contains(context.clusterVersion)) {
+                    startLease(coordinator);
+                }
+            }
+            case Command.FinalizeUpgrade(int clusterVersion) -> {
+                if (isSupportedByAllNodes(clusterVersion)) {
+                    raiseClusterVersion(clusterVersion);
+                }
+            }
         }
     }
 
+    /** A dead worker counts, because it must be able to return with its replicas. */
+    private boolean isSupportedByAllNodes(int clusterVersion) {
+        return coordinators.listLeaseHolders().stream()
+                        .allMatch(holder ->
+                                holder.getIdentity().supportedVersions().contains(clusterVersion))
+                && getCatalog().workers().stream()
+                        .allMatch(worker -> worker.membership() == Worker.Membership.DROPPED
+                                || worker.identity().supportedVersions().contains(clusterVersion));
+    }
+
+    private void raiseClusterVersion(int clusterVersion) {
+        context.clusterVersion = Math.max(context.clusterVersion, clusterVersion);
+    }
+
     private void registerCoordinator(CoordinatorIdentity identity) {
-        if (coordinators.findByBootId(identity.bootId()) != null) {
+        if (coordinators.findByBootId(identity.bootId()) != null
+                || !identity.supportedVersions().contains(context.clusterVersion)) {
             return;
         }
         // Two processes can't listen on one address, so an earlier boot there has exited.
@@ -391,6 +448,10 @@ public final class ClusterStateMachine {
     }
 
     private void registerWorker(WorkerIdentity identity) {
+        // The leader may have proposed the registration before it applied a finalization.
+        if (!identity.supportedVersions().contains(context.clusterVersion)) {
+            return;
+        }
         Worker previous = findWorker(identity.name());
         Worker worker = workers.registerWorker(identity, getCatalog());
         if (worker == null) {

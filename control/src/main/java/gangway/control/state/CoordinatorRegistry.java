@@ -46,6 +46,7 @@ public final class CoordinatorRegistry {
     private final Map<Integer, CoordinatorRecord> coordinatorsById = new LinkedHashMap<>();
     private final Map<Long, CoordinatorRecord> coordinatorsByBootId = new HashMap<>();
     private final Set<CoordinatorRecord> notifiedCoordinators = new LinkedHashSet<>();
+    final StateHasher hasher = new StateHasher();
     private int lastCoordinatorId;
 
     CoordinatorRegistry(Snapshot snapshot) {
@@ -82,6 +83,7 @@ public final class CoordinatorRegistry {
         CoordinatorRecord coordinator = coordinatorsById.get(coordinatorId);
         if (coordinator != null) {
             coordinator.appendEvent(event);
+            hasher.addEvent(coordinatorId, event);
             notifiedCoordinators.add(coordinator);
         }
     }

@@ -39,6 +39,7 @@ public final class WorkerController {
 
     private final LongSupplier maxWriteId;
     private long clusterId;
+    private volatile int clusterVersion;
     private volatile HistoryPosition position;
     private volatile WorkerSet heardWorkers = WorkerSet.EMPTY;
     private long nextHeartbeatAtMillis = Long.MIN_VALUE;
@@ -181,6 +182,11 @@ public final class WorkerController {
         return position;
     }
 
+    /** Returns the cluster version of the latest heartbeat reply, or 0. Thread-safe. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
     /** Starts a planned stop, by asking the managers which writes are open. */
     public List<WorkerEffect> startStop(long nowMillis) {
         isStopping = true;
@@ -229,6 +235,7 @@ public final class WorkerController {
         if (reply.position().stateIndex() > position.stateIndex()) {
             position = reply.position();
         }
+        clusterVersion = reply.clusterVersion();
         oldestOpenWriteId = reply.oldestOpenWriteId();
         minUncommittedWriteId = Math.min(oldestOpenWriteId, reply.position().stateIndex() + 1);
         repliedAtMillis = nowMillis;

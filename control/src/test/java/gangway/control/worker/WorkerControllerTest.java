@@ -2,6 +2,7 @@ package gangway.control.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.HistoryPosition;
 import gangway.control.protocol.LiveGrants;
@@ -119,7 +120,14 @@ final class WorkerControllerTest {
     private void receiveOpenWrite(long stateIndex, long oldestWriteId, long nowMillis) {
         worker.onMessage(
                 new WorkerMessage.HeartbeatReply(
-                        BOOT_ID, 1, 0, REGISTRATION_INDEX, null, new HistoryPosition(0, stateIndex), oldestWriteId),
+                        BOOT_ID,
+                        1,
+                        0,
+                        REGISTRATION_INDEX,
+                        null,
+                        new HistoryPosition(0, stateIndex),
+                        oldestWriteId,
+                        ClusterVersion.FIRST),
                 nowMillis);
     }
 
@@ -132,7 +140,8 @@ final class WorkerControllerTest {
                         REGISTRATION_INDEX,
                         new LiveGrants(stateIndex, grantIndexes),
                         HistoryPosition.START,
-                        Long.MAX_VALUE),
+                        Long.MAX_VALUE,
+                        ClusterVersion.FIRST),
                 0);
     }
 

@@ -104,6 +104,7 @@ public final class AdministrationStatements {
                 applyAsAdministrator("DROP LOCATION", new CatalogChange.DropLocation(drop.name()));
             case AdministrationStatement.DrainNode drain -> drainNode(drain.name());
             case AdministrationStatement.DropNode drop -> dropNode(drop.name());
+            case AdministrationStatement.FinalizeUpgrade _ -> new ClusterChanges(session).finalizeUpgrade();
             case AdministrationStatement.AlterTicket alter -> {
                 createTicketChanges(view.getAccess().identity())
                         .setPriority(alter.ticketId(), TicketChanges.parseOptions(alter.options()));

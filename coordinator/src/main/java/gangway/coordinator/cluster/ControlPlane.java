@@ -6,6 +6,7 @@ import com.google.common.base.Predicates;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -24,6 +25,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.RequestRecord;
+import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
@@ -330,7 +332,9 @@ public final class ControlPlane {
     private void runStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
         List<Runnable> completions = new ArrayList<>();
         synchronized (this) {
-            for (CoordinatorEffect effect : step.apply(controller)) {
+            List<CoordinatorEffect> effects = step.apply(controller);
+            ClusterVersion.activate(controller.getClusterVersion());
+            for (CoordinatorEffect effect : effects) {
                 performEffect(effect, completions);
             }
         }
@@ -394,6 +398,7 @@ public final class ControlPlane {
                 CompletableFuture<ReadResult> future = requireNonNull(pendingReads.remove(requestId));
                 completions.add(() -> future.complete(result));
             }
+            case CoordinatorEffect.RegistrationRefused(String reason) -> NodeCommand.exitWithError(reason);
             default -> queryEffects.accept(effect);
         }
     }

@@ -83,7 +83,7 @@ public final class PrometheusScrape {
         for (ReadResult.TeamActivity team : overview.teams()) {
             addTeam(team);
         }
-        addNodes(overview.nodes(), "manager", "live", "dead");
+        addNodes(overview.nodes(), "manager", "live", "dead", "joining");
         addNodes(overview.nodes(), "coordinator", "live", "dead");
         addNodes(overview.nodes(), "worker", "live", "dead", "draining", "drained");
 

@@ -1,6 +1,7 @@
 package gangway.coordinator.system;
 
 import com.google.common.base.Ascii;
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.ReadResult;
@@ -17,19 +18,28 @@ public record NodeStatus(
         boolean isLeader,
         String address,
         @Nullable String version,
-        @Nullable String rack) {
+        @Nullable String rack,
+        int clusterVersion,
+        @Nullable Integer maxClusterVersion) {
     /** Lists the managers, the coordinators, and the workers in index order. */
     public static List<NodeStatus> listNodes(ControlPlane controlPlane, ReadResult.Coordinators coordinators) {
         List<NodeStatus> nodes = new ArrayList<>();
+        int clusterVersion = ClusterVersion.getActive();
         for (ManagerStatus manager : controlPlane.listManagers()) {
             nodes.add(new NodeStatus(
                     manager.name(),
                     "manager",
-                    formatLiveness(manager.isAlive()),
+                    manager.isAlive() && !manager.isCaughtUp() && !manager.isLeader()
+                            ? "joining"
+                            : formatLiveness(manager.isAlive()),
                     manager.isLeader(),
                     manager.address(),
                     manager.version(),
-                    /* rack= */ null));
+                    /* rack= */ null,
+                    clusterVersion,
+                    manager.supportedVersions() == null
+                            ? null
+                            : manager.supportedVersions().newest()));
         }
         for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
             nodes.add(new NodeStatus(
@@ -41,7 +51,9 @@ public record NodeStatus(
                     false,
                     coordinator.identity().address(),
                     coordinator.identity().version(),
-                    /* rack= */ null));
+                    /* rack= */ null,
+                    clusterVersion,
+                    coordinator.identity().supportedVersions().newest()));
         }
         for (Worker worker : controlPlane.getCatalog().workers()) {
             if (worker.membership() != Worker.Membership.DROPPED) {
@@ -55,7 +67,9 @@ public record NodeStatus(
                         false,
                         worker.getAddress(),
                         worker.identity().version(),
-                        worker.identity().rack()));
+                        worker.identity().rack(),
+                        clusterVersion,
+                        worker.identity().supportedVersions().newest()));
             }
         }
         return nodes;

@@ -226,7 +226,10 @@ public final class SystemTables {
                 .withColumn("is_leader", DataType.BOOLEAN, NodeStatus::isLeader)
                 .withColumn("address", DataType.TEXT, NodeStatus::address)
                 .withColumn("version", DataType.TEXT, NodeStatus::version)
-                .withColumn("rack", DataType.TEXT, NodeStatus::rack);
+                .withColumn("rack", DataType.TEXT, NodeStatus::rack)
+                .withColumn("release", DataType.TEXT, NodeStatus::version)
+                .withColumn("cluster_version", DataType.INTEGER, NodeStatus::clusterVersion)
+                .withColumn("max_cluster_version", DataType.INTEGER, NodeStatus::maxClusterVersion);
     }
 
     private VirtualTable<ShardRow> createShards() {

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
@@ -51,7 +52,7 @@ public final class FunctionRegistry {
 
     /** Returns the kind of the functions with the lower-case, unqualified {@code name}. */
     public static Optional<FunctionKind> findKind(String name) {
-        List<FunctionSignature> overloads = NameIndex.OVERLOADS.get(name);
+        List<FunctionSignature> overloads = listActiveOverloads(name);
         if (!overloads.isEmpty()) {
             return Optional.of(
                     FunctionCatalog.getDefinition(overloads.getFirst().id()).returnsSet()
@@ -194,13 +195,20 @@ public final class FunctionRegistry {
 
     private static Expression resolveCall(String name, boolean isOperator, List<Expression> arguments) {
         ResolvedCall<FunctionSignature> call =
-                new OverloadResolver(name, isOperator, arguments).resolveCall(NameIndex.OVERLOADS.get(name));
+                new OverloadResolver(name, isOperator, arguments).resolveCall(listActiveOverloads(name));
         FunctionDefinition definition =
                 FunctionCatalog.getDefinition(call.function().id());
         Expression result = definition.createCall(call.arguments(), call.type());
         return definition.returnsSet() || MODIFIER_PRESERVING_FORMS.contains(name)
                 ? result
                 : TypeCoercion.removeLimits(result);
+    }
+
+    private static List<FunctionSignature> listActiveOverloads(String name) {
+        return NameIndex.OVERLOADS.get(name).stream()
+                .filter(overload -> ClusterVersion.isActive(
+                        FunctionCatalog.getDefinition(overload.id()).getClusterVersion()))
+                .toList();
     }
 
     /** Returns the target of a function-style cast such as {@code date(x)}. */

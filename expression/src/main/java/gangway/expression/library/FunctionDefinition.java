@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.EvaluationContext;
@@ -49,6 +50,7 @@ public final class FunctionDefinition {
     private Volatility volatility = Volatility.IMMUTABLE;
     private FailureRisk failureRisk = FailureRisk.ORDINARY_VALUES;
     private int totalArgumentIndex = -1;
+    private int clusterVersion = ClusterVersion.FIRST;
     private boolean isStrict = true;
     private boolean returnsSet;
     private boolean readsCatalog;
@@ -81,6 +83,18 @@ public final class FunctionDefinition {
     /** Returns the index of the argument for whose every value the function has a result if the others are valid, or -1. */
     public int getTotalArgumentIndex() {
         return totalArgumentIndex;
+    }
+
+    /** Returns the cluster version from which a statement can name this overload. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Hides a new overload until every worker has it. */
+    @CanIgnoreReturnValue
+    FunctionDefinition sinceVersion(int version) {
+        clusterVersion = version;
+        return this;
     }
 
     public boolean isStrict() {

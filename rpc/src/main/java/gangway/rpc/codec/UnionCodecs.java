@@ -2,10 +2,14 @@ package gangway.rpc.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import gangway.columnar.Interval;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The codecs of types whose values are one of several alternatives. */
 final class UnionCodecs {
@@ -14,18 +18,37 @@ final class UnionCodecs {
     static final class EnumCodec implements TypeCodec {
         private final NameTags<Enum<?>> constants;
 
+        /** By ordinal. */
+        private final @Nullable VersionGate[] gates;
+
         EnumCodec(Class<?> type) {
             constants = new NameTags<>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name);
+            gates = new VersionGate[type.getEnumConstants().length];
+            Map<String, Field> fieldsByName = Maps.uniqueIndex(List.of(type.getFields()), Field::getName);
+            for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
+                gates[constant.ordinal()] = VersionGate.findGate(
+                        requireNonNull(fieldsByName.get(constant.name())), type.getName() + "." + constant.name());
+            }
         }
 
         @Override
         public void writeValue(ByteWriter writer, Object value) {
-            writer.writeFixedInt(NameTags.computeTag(((Enum<?>) value).name()));
+            Enum<?> constant = (Enum<?>) value;
+            VersionGate gate = gates[constant.ordinal()];
+            if (gate != null) {
+                gate.checkWrite();
+            }
+            writer.writeFixedInt(NameTags.computeTag(constant.name()));
         }
 
         @Override
         public Object readValue(ByteReader reader) {
-            return constants.readAlternative(reader);
+            Enum<?> constant = constants.readAlternative(reader);
+            VersionGate gate = gates[constant.ordinal()];
+            if (gate != null) {
+                gate.recordRead();
+            }
+            return constant;
         }
     }
 

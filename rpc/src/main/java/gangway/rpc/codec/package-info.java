@@ -15,7 +15,8 @@
  *
  * <p>Stored data stays readable when a component is appended to a record, or a case or constant is added in any
  * position. An absent component decodes as zero, false, an empty collection or null. Renaming a case or constant, and
- * removing, reordering or retyping components, changes the format.
+ * removing, reordering or retyping components, changes the format. An addition needs a {@link
+ * gangway.columnar.SinceVersion}, so that the previous release can read the output until the upgrade is finalized.
  */
 @NullMarked
 package gangway.rpc.codec;

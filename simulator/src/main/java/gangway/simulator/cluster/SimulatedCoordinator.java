@@ -244,6 +244,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.SendToManager send -> sendMessage(send.address(), send.message());
             case CoordinatorEffect.SendToWorker send -> sendMessage(send.address(), send.message());
 
+            case CoordinatorEffect.RegistrationRefused(String reason) -> throw new IllegalStateException(reason);
             case CoordinatorEffect.SnapshotsLost _, CoordinatorEffect.TicketRevoked _ -> {}
             case CoordinatorEffect.CatalogUpdated _,
                     CoordinatorEffect.ChangesCommitted _,

@@ -68,6 +68,8 @@ public sealed interface AdministrationStatement extends Statement {
 
     record DropNode(String name) implements AdministrationStatement {}
 
+    record FinalizeUpgrade() implements AdministrationStatement {}
+
     record CancelTicket(long ticketId) implements AdministrationStatement {}
 
     record AlterTicket(long ticketId, List<Option> options) implements AdministrationStatement {}

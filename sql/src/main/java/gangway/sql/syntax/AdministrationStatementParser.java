@@ -58,6 +58,11 @@ final class AdministrationStatementParser {
     }
 
     private AdministrationStatement parseAlter() {
+        if (tokens.accept("cluster")) {
+            tokens.expect("finalize");
+            tokens.expect("upgrade");
+            return new AdministrationStatement.FinalizeUpgrade();
+        }
         if (tokens.accept("ticket")) {
             long ticketId = tokens.parseUnsignedInteger();
             tokens.expect("set");

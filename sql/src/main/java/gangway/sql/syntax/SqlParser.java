@@ -59,6 +59,7 @@ public final class SqlParser {
                 Set.of("team", "user", "node").contains(tokens.peek(1).getSyntax())
                                 || (!keyword.equals("alter") && tokens.peek(1).matches("location"))
                                 || tokens.isAt("alter", "ticket")
+                                || tokens.isAt("alter", "cluster")
                                 || tokens.isAt("alter", "default", "privileges")
                         ? parseAdministrationStatement()
                         : new SchemaStatementParser(tokens, queries).parseStatement();
