@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.AbsentManager;
@@ -30,6 +31,11 @@ public record ClusterSnapshot(
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final long INDEXES_PER_MILLISECOND = 1_000;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
+
+    public ClusterSnapshot {
+        // A snapshot of release 0.5.0 or earlier decodes it as 0.
+        clusterVersion = Math.max(clusterVersion, ClusterVersion.FIRST);
+    }
 
     /** Removes the coordinators, and advances all counters so that no ticket, write or table gets the id of a lost one. */
     ClusterSnapshot skipLostHistory(long firstLostWriteId, long wallTimeMillis) {
