@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.SocketChannel;
 
@@ -15,30 +14,24 @@ import java.nio.channels.SocketChannel;
  */
 final class RetransmissionTimeout {
     private static final int MAX_MILLIS = 1_000;
-    private static final int IPPROTO_TCP = 6;
     private static final int TCP_RTO_MAX_MS = 44;
-    private static final MethodHandle SET_SOCKET_OPTION = linkSetSocketOption();
+    private static final MethodHandle SET_SOCKET_OPTION = NativeSockets.linkFunction(
+            "setsockopt", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
 
     private RetransmissionTimeout() {}
 
     /** Has no effect before Linux 6.15, which refuses the option. */
     static void limitBackoff(SocketChannel socket) {
         try (Arena arena = Arena.ofConfined()) {
-            // The JDK has no such socket option. conf/jvm.options exports the package.
-            int descriptor = (int)
-                    Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(socket);
+            int descriptor = NativeSockets.getDescriptor(socket);
             SET_SOCKET_OPTION.invokeExact(
-                    descriptor, IPPROTO_TCP, TCP_RTO_MAX_MS, arena.allocateFrom(JAVA_INT, MAX_MILLIS), Integer.BYTES);
+                    descriptor,
+                    NativeSockets.IPPROTO_TCP,
+                    TCP_RTO_MAX_MS,
+                    arena.allocateFrom(JAVA_INT, MAX_MILLIS),
+                    Integer.BYTES);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call setsockopt", failure);
         }
-    }
-
-    @SuppressWarnings("restricted") // conf/jvm.options enables native access.
-    private static MethodHandle linkSetSocketOption() {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setsockopt"),
-                FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
     }
 }

@@ -1,5 +1,6 @@
 package gangway.cli.cluster;
 
+import gangway.columnar.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -60,6 +61,19 @@ public final class ClusterCommand {
     void stopCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
         new LocalCluster(directory.path).stopCluster();
         System.out.println("The cluster is stopped.");
+    }
+
+    @Command(
+            name = "upgrade",
+            description = "Restarts the nodes in turn with this installation, while the cluster serves.")
+    void upgradeCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
+        int version = new RollingUpgrade(directory.path, System.out::println).restartNodes();
+        System.out.printf("All nodes run this installation, at cluster version %s.%n", version);
+        if (version < ClusterVersion.SUPPORTED.newest()) {
+            System.out.printf(
+                    "ALTER CLUSTER FINALIZE UPGRADE activates version %s. Until then, you can return to the earlier release.%n",
+                    ClusterVersion.SUPPORTED.newest());
+        }
     }
 
     @Command(name = "start-node", description = "Starts one stopped node again.")

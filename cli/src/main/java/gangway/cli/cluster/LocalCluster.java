@@ -76,20 +76,34 @@ public final class LocalCluster {
 
     /** Starts one node unless it is running, and returns when it listens. The cluster need not have a quorum. */
     public LocalNode startNode(String name) throws IOException, InterruptedException {
-        ClusterFile.read(directory).findNode(name);
+        return launchStoredNodes(List.of(ClusterFile.read(directory).findNode(name)), new ReadinessProbe())
+                .findNode(name);
+    }
+
+    /** Starts those of {@code nodes} that are not running, and returns when all nodes and replicas have caught up. */
+    void startAndAwaitRedundancy(List<LocalNode> nodes) throws IOException, InterruptedException {
+        ReadinessProbe probe = new ReadinessProbe();
+        probe.awaitRedundancy(launchStoredNodes(nodes, probe), nodes.getLast());
+    }
+
+    private ClusterFile launchStoredNodes(List<LocalNode> nodes, ReadinessProbe probe)
+            throws IOException, InterruptedException {
         try (FileChannel _ = lockDirectory()) {
             ClusterFile cluster = ClusterFile.read(directory);
-            return launchNodes(cluster, List.of(cluster.findNode(name)), createCacheOptions(), new ReadinessProbe())
-                    .findNode(name);
+            return launchNodes(
+                    cluster,
+                    Lists.transform(nodes, node -> cluster.findNode(node.name())),
+                    createCacheOptions(),
+                    probe);
         }
     }
 
     /** Ends all nodes, including paused ones. */
     public void stopCluster() throws IOException, InterruptedException {
         // The managers end first, so that the shutdown of the other nodes changes no ticket and no replica set.
-        stopNodes(ClusterFile.read(directory).listNodes(NodeRole.MANAGER));
+        stopNodes(ClusterFile.read(directory).listNodes(NodeRole.MANAGER), TERMINATION_TIMEOUT);
         try (FileChannel _ = lockDirectory()) {
-            stopNodes(ClusterFile.read(directory).nodes());
+            stopNodes(ClusterFile.read(directory).nodes(), TERMINATION_TIMEOUT);
         }
     }
 
@@ -163,8 +177,9 @@ public final class LocalCluster {
                 .start();
     }
 
-    private static void stopNodes(List<LocalNode> nodes) throws InterruptedException {
-        List<LocalNode> unresponsiveNodes = signalAndAwaitExit(nodes, ProcessHandle::destroy, TERMINATION_TIMEOUT);
+    /** Sends SIGTERM, and SIGKILL after {@code timeout}. */
+    static void stopNodes(List<LocalNode> nodes, Duration timeout) throws InterruptedException {
+        List<LocalNode> unresponsiveNodes = signalAndAwaitExit(nodes, ProcessHandle::destroy, timeout);
         List<LocalNode> runningNodes =
                 signalAndAwaitExit(unresponsiveNodes, ProcessHandle::destroyForcibly, KILL_TIMEOUT);
         if (!runningNodes.isEmpty()) {

@@ -4,16 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +28,7 @@ final class ReadinessProbe {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int REPORTED_LOG_LINES = 15;
+    private static final String RUNNING_NODES_SQL = "SELECT name FROM gangway.nodes WHERE state <> 'dead'";
 
     private interface Check {
         void runCheck() throws IOException, SQLException;
@@ -77,18 +75,37 @@ final class ReadinessProbe {
         }
     }
 
+    void awaitDeath(ClusterQueries queries, List<LocalNode> nodes) throws IOException, InterruptedException {
+        for (LocalNode node : nodes) {
+            awaitSuccess(node, () -> {
+                if (queries.queryColumn(RUNNING_NODES_SQL).contains(node.name())) {
+                    throw new IOException("gangway.nodes does not show its stop");
+                }
+            });
+        }
+    }
+
+    /** Waits until the cluster tolerates the stop of another node. The messages of a failure name {@code lastNode}. */
+    void awaitRedundancy(ClusterFile cluster, LocalNode lastNode) throws IOException, InterruptedException {
+        ClusterQueries queries = new ClusterQueries(
+                lastNode.role() == NodeRole.COORDINATOR ? List.of(lastNode) : cluster.listNodes(NodeRole.COORDINATOR));
+        awaitSuccess(lastNode, () -> {
+            Set<String> unreadyNames = new TreeSet<>(Lists.transform(cluster.nodes(), LocalNode::name));
+            unreadyNames.removeAll(Set.copyOf(
+                    queries.queryColumn("SELECT name FROM gangway.nodes WHERE state NOT IN ('dead', 'joining')")));
+            unreadyNames.addAll(
+                    queries.queryColumn("SELECT DISTINCT worker FROM gangway.shards WHERE state <> 'in_sync'"));
+            if (!unreadyNames.isEmpty()) {
+                throw new IOException("these nodes are down or catching up: " + unreadyNames);
+            }
+        });
+    }
+
     private void awaitWorkers(LocalNode coordinator, List<LocalNode> workers) throws IOException, InterruptedException {
         awaitSuccess(coordinator, () -> {
             Set<String> missingNames =
                     new TreeSet<>(workers.stream().map(LocalNode::name).toList());
-            String url = coordinator.formatJdbcUrl() + "?user=admin&socketTimeout=15&preferQueryMode=simple";
-            try (Connection connection = DriverManager.getConnection(url);
-                    Statement statement = connection.createStatement();
-                    ResultSet rows = statement.executeQuery("SELECT name FROM gangway.nodes WHERE state <> 'dead'")) {
-                while (rows.next()) {
-                    missingNames.remove(rows.getString(1));
-                }
-            }
+            missingNames.removeAll(Set.copyOf(new ClusterQueries(List.of(coordinator)).queryColumn(RUNNING_NODES_SQL)));
             if (!missingNames.isEmpty()) {
                 throw new IOException("these workers have not registered: " + missingNames);
             }

@@ -13,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stops a coordinator while the last write of a response waits for a client that does not read. */
 class SlowReaderStopTest {
@@ -61,7 +60,6 @@ class SlowReaderStopTest {
 
     /** The response fits into the coordinator's socket buffer, but not into the client's. */
     @Test
-    @ExpectedToFail("FE1")
     void completesTheResponseOfAClientThatSendsAnotherQuery() throws Exception {
         try (WireClient client = WireClient.openSession(coordinator.sqlPort(), "admin")) {
             client.sendMessage('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 1000)");
@@ -74,6 +72,7 @@ class SlowReaderStopTest {
             Thread.sleep(READ_DELAY);
 
             assertThat(client.readReplies()).endsWith("C:SELECT 1000", "Z:I");
+            assertThat(client.readReplies()).containsExactly("E:57P01");
         }
     }
 }

@@ -74,6 +74,9 @@ final class ClientConnection implements SessionClient {
 
     void sendFatalError(SqlError error) {
         if (terminationError != null) {
+            // A drain sets no deadline, so the client gets the responses of all statements that have finished.
+            writer.flush();
+            socket.awaitDelivery();
             startTerminationTimeout();
         }
         writer.writeFatalError(error);

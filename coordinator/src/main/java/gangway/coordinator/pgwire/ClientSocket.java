@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.security.CipherSuites;
 import gangway.coordinator.state.SessionMemory;
+import gangway.transport.TcpSendQueue;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +17,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import javax.net.ssl.SSLContext;
@@ -32,6 +35,7 @@ final class ClientSocket implements MessageWriter.Output {
     private static final int MIN_READ_AHEAD_BYTES = 512;
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
     private static final long READ_AHEAD_GROWTH_FACTOR = 64;
+    private static final Duration DELIVERY_POLL_INTERVAL = Duration.ofMillis(50);
 
     // With the kernel's defaults, a client whose machine is lost keeps its session and ticket for over two hours.
     private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
@@ -189,6 +193,16 @@ final class ClientSocket implements MessageWriter.Output {
             requireNonNullElse(tlsSocket, tcpSocket).shutdownOutput();
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
+        }
+    }
+
+    /**
+     * Returns when the client's machine has all written bytes, or the connection has ended. After the output is closed, any input
+     * resets the connection and discards the rest.
+     */
+    void awaitDelivery() {
+        while (TcpSendQueue.hasUndeliveredBytes(tcpSocket.getChannel())) {
+            Uninterruptibles.sleepUninterruptibly(DELIVERY_POLL_INTERVAL);
         }
     }
 

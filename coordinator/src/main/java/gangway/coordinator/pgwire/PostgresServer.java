@@ -9,8 +9,10 @@ import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +44,10 @@ public final class PostgresServer implements AutoCloseable {
     PostgresServer(InetAddress listenAddress, int port, int maxConnectionCount) throws IOException {
         this.maxConnectionCount = maxConnectionCount;
         try {
-            serverSocket = new ServerSocket(port, BACKLOG, listenAddress);
+            // Only the socket of a channel reveals its send queue.
+            serverSocket = ServerSocketChannel.open()
+                    .bind(new InetSocketAddress(listenAddress, port), BACKLOG)
+                    .socket();
         } catch (BindException exception) {
             throw new StartupException(
                     "cannot listen on %s:%s (%s); change --sql-port or --listen"
