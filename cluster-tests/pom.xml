@@ -10,6 +10,10 @@
   <artifactId>gangway-cluster-tests</artifactId>
   <description>Tests of real node processes through real clients.</description>
 
+  <properties>
+    <query.history.retention>0</query.history.retention>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>gangway</groupId>
@@ -50,6 +54,8 @@
           <environmentVariables>
             <!-- Most clusters end before a warm-up could pay off. -->
             <GANGWAY_WARM_UP>false</GANGWAY_WARM_UP>
+            <!-- Many tests count a cluster's tickets, teams or files. The others ask for TestCluster.WITH_QUERY_HISTORY. -->
+            <GANGWAY_QUERY_HISTORY_RETENTION>${query.history.retention}</GANGWAY_QUERY_HISTORY_RETENTION>
             <!-- A repeated statement then does its work again, and every cached result is compared with the new one. -->
             <GANGWAY_VERIFY_RESULT_CACHE>true</GANGWAY_VERIFY_RESULT_CACHE>
           </environmentVariables>

@@ -196,7 +196,8 @@ final class TicketLifeCycleTest {
                 0,
                 0,
                 0,
-                0);
+                0,
+                null);
     }
 
     @Test

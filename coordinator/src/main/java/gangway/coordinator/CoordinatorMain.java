@@ -1,12 +1,15 @@
 package gangway.coordinator;
 
+import gangway.columnar.SqlException;
 import gangway.coordinator.cache.ResultCache;
+import gangway.coordinator.state.SettingValue;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
 import gangway.node.options.ByteSizeConverter;
 import gangway.node.options.StartupException;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -43,6 +46,13 @@ public final class CoordinatorMain extends NodeCommand {
             description = "Runs every cached read again, and fails it if the rows differ.")
     private boolean verifiesResultCache;
 
+    @Option(
+            names = "--query-history-retention",
+            paramLabel = "INTERVAL",
+            defaultValue = "400 days",
+            description = "How long the query and login history is kept; 0 records nothing.")
+    private String historyRetention = "";
+
     @Mixin
     private final PlannedStop plannedStop = new PlannedStop();
 
@@ -67,6 +77,18 @@ public final class CoordinatorMain extends NodeCommand {
                 sqlPort,
                 httpPort,
                 plannedStop.getTimeout(),
-                new ResultCache.Options(resultCacheBytes, verifiesResultCache));
+                new ResultCache.Options(resultCacheBytes, verifiesResultCache),
+                parseHistoryRetention());
+    }
+
+    private Duration parseHistoryRetention() {
+        try {
+            return historyRetention.equals("0")
+                    ? Duration.ZERO
+                    : Duration.ofMillis(
+                            new SettingValue("--query-history-retention", historyRetention).parseIntervalMillis());
+        } catch (SqlException exception) {
+            throw new StartupException(exception.getMessage(), exception);
+        }
     }
 }

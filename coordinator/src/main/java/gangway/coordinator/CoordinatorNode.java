@@ -2,6 +2,7 @@ package gangway.coordinator;
 
 import com.google.common.io.Closer;
 import gangway.control.protocol.ClusterStop;
+import gangway.coordinator.audit.AuditWriter;
 import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
@@ -29,11 +30,16 @@ public final class CoordinatorNode implements AutoCloseable {
 
     /** Binds the ports and returns. Clients wait until the managers have registered the coordinator. */
     public static CoordinatorNode start(
-            NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout, ResultCache.Options cacheOptions)
+            NodeConfig config,
+            int sqlPort,
+            int httpPort,
+            Duration stopTimeout,
+            ResultCache.Options cacheOptions,
+            Duration historyRetention)
             throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions);
+            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions, historyRetention);
             return node;
         } catch (IOException | RuntimeException exception) {
             node.close();
@@ -42,7 +48,12 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private void startServices(
-            NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout, ResultCache.Options cacheOptions)
+            NodeConfig config,
+            int sqlPort,
+            int httpPort,
+            Duration stopTimeout,
+            ResultCache.Options cacheOptions,
+            Duration historyRetention)
             throws IOException {
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
@@ -53,7 +64,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Credentials credentials = config.credentials();
         PostgresServer sqlServer = new PostgresServer(config.listenAddress(), sqlPort);
         resources.register(sqlServer::close);
-        SessionStack stack = SessionStack.start(config, endpoint, credentials, cacheOptions);
+        SessionStack stack =
+                SessionStack.start(config, endpoint, credentials, cacheOptions, historyRetention.isPositive());
         resources.register(stack::close);
         QueryService queries = stack.queries();
         resources.register(
@@ -66,6 +78,12 @@ public final class CoordinatorNode implements AutoCloseable {
         queries.getTimer().schedulePeriodic(LayoutScheduler.CHECK_INTERVAL, layouts::startCheck);
         resources.register(
                 Thread.startVirtualThread(new HotKeyMonitor(queries, stack.planner())::runChecks)::interrupt);
+
+        if (historyRetention.isPositive()) {
+            AuditWriter auditWriter =
+                    new AuditWriter(stack.sessions().getServices(), stack.directory(), historyRetention);
+            resources.register(Thread.startVirtualThread(auditWriter::runPolls)::interrupt);
+        }
 
         warmUp.awaitClassLoading();
         if (WarmUpScript.IS_ENABLED) {

@@ -37,7 +37,8 @@ final class TicketConverter {
                         .toList(),
                 history,
                 tickets.usageByTeam(),
-                RequestConverter.convertRequests(history, released.clusterTimeMillis()));
+                RequestConverter.convertRequests(history, released.clusterTimeMillis()),
+                null);
     }
 
     /** Converts by way of a block, whose reader supplies the components that the release did not store. */

@@ -94,7 +94,7 @@ class ClientSecurityTest {
     /** A cluster without credentials stores such a user for {@code ALTER USER admin SET}, and in a restore. */
     @Test
     void storedAdministratorWithoutAPasswordHasTheInitialOne() {
-        Authenticator authenticator = new Authenticator(null, credentials);
+        Authenticator authenticator = new Authenticator(null, credentials, null);
         Catalog catalog = Catalog.INITIAL.applyChanges(List.of(
                 new CatalogChange.CreateTeam("admin", TeamOptions.NONE, true),
                 new CatalogChange.CreateUser(new User("admin", 0)),

@@ -58,7 +58,8 @@ final class TextErasureTest {
 
     @Test
     void removesAValueFromEveryFileAndKeepsRequestIds() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 2, "--workers", 1)) {
+        try (TestCluster cluster = TestCluster.startWithEnvironment(
+                TestCluster.WITH_QUERY_HISTORY, "--managers", 3, "--coordinators", 2, "--workers", 1)) {
             cluster.executeSql("CREATE TEAM sales", "GRANT CREATE ON SCHEMA public TO sales");
             try (Connection session = cluster.openConnection(1, "sales")) {
                 // The warm-up has a plan cache of its own.
@@ -96,6 +97,11 @@ final class TextErasureTest {
                         .containsExactlyInAnyOrder("<erased>|null|null", "<erased>|22P02|<erased>");
                 assertThat(cluster.queryRows("SELECT sql FROM gangway.tickets"))
                         .contains("SELECT 'unrelated', count(*) FROM people");
+                assertThat(
+                                cluster.queryRows(
+                                        "SELECT DISTINCT sql, sqlstate, error_message FROM gangway.query_history WHERE user_name = 'sales'"))
+                        .contains("<erased>|null|null", "<erased>|22P02|<erased>")
+                        .allMatch(row -> row.startsWith("<erased>"));
                 assertThat(cluster.queryRows("SELECT query FROM pg_stat_activity WHERE usename = 'sales'"))
                         .containsExactly("<erased>");
                 assertThat(cluster.sendHttp(0, "sales", "GET", "/v1/queries/" + readTicketId + "/result", "")

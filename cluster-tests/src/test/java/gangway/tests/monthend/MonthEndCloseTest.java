@@ -19,7 +19,7 @@ class MonthEndCloseTest {
     @Test
     void answersEveryQueryWithinAThreadLimitOfTwo() throws Exception {
         MonthEndClose workload = MonthEndClose.generate(new WorkloadSize(0.05, 4), 7, 500);
-        try (TestCluster cluster = TestCluster.start()) {
+        try (TestCluster cluster = TestCluster.startWithEnvironment(TestCluster.WITH_QUERY_HISTORY)) {
             cluster.executeSql(workload.trace().stream()
                     .map(TraceQuery::team)
                     .distinct()

@@ -106,6 +106,7 @@ public record Catalog(
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
                 case CatalogChange.ExternalChange edit -> draft.external = draft.external.applyChange(edit);
                 case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
+                case CatalogChange.AuditChange _ -> {}
                 case CatalogChange.Precondition precondition ->
                     new PreconditionChecker(draft).checkPrecondition(precondition);
             }

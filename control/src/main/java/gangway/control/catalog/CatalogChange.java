@@ -3,6 +3,7 @@ package gangway.control.catalog;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
+import gangway.control.audit.StatementReport;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -42,6 +43,15 @@ public sealed interface CatalogChange {
 
     /** A precondition on privileges, which a snapshot takes from the latest version instead of its own. */
     sealed interface PrivilegePrecondition extends Precondition {}
+
+    /** A change of the managers' history records that is atomic with its commit. It never reaches a catalog. */
+    sealed interface AuditChange extends CatalogChange {}
+
+    /** The ends of the transaction's statements. */
+    record ReportStatements(List<StatementReport> reports) implements AuditChange {}
+
+    /** Removes the records that the commit stores. It fails with SQLSTATE 40001 if another commit has stored them. */
+    record RemoveAuditRecords(long firstPosition, int recordCount) implements AuditChange {}
 
     /**
      * The user of the transaction exists and may act for {@code team}, unless that is null.

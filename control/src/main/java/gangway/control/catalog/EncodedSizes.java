@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import gangway.columnar.Values;
+import gangway.control.audit.StatementReport;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
@@ -80,6 +81,7 @@ public final class EncodedSizes {
     private static long estimateChange(CatalogChange change) {
         return switch (change) {
             case CatalogChange.AppendWrite write -> estimateWrite(write);
+            case CatalogChange.ReportStatements report -> StatementReport.estimateTotalBytes(report.reports());
             case CatalogChange.CreateTable create ->
                 estimateColumns(create.definition())
                         + SHARD_BYTES / 2 * create.workersByShard().size();

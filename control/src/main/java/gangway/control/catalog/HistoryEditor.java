@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -169,7 +170,10 @@ record HistoryEditor(CatalogDraft draft) {
 
     private Iterable<Table> selectTables(CatalogChange.CreateSnapshot create) {
         if (create.schemas().isEmpty() && create.tableIds().isEmpty()) {
-            return Iterables.filter(draft.tables.asMap().values(), table -> !CatalogHistory.isTemporary(table));
+            return Iterables.filter(
+                    draft.tables.asMap().values(),
+                    table -> !CatalogHistory.isTemporary(table)
+                            && !AuditSchema.containsRelation(table.definition().name()));
         }
         List<Table> tables = new ArrayList<>(Lists.transform(create.tableIds(), draft::requireTable));
         for (String schema : create.schemas()) {

@@ -2,6 +2,8 @@ package gangway.control.protocol;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.audit.Login;
+import gangway.control.audit.StatementReport;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Priority;
@@ -86,4 +88,7 @@ public sealed interface Command {
 
     /** Raises the cluster version, unless a worker or a coordinator with a lease does not support {@code clusterVersion}. */
     record FinalizeUpgrade(int clusterVersion) implements Command {}
+
+    /** Adds to the query and login history. */
+    record ReportActivity(List<StatementReport> statements, List<Login> logins) implements Command {}
 }

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.audit.StatementReport;
 import gangway.control.catalog.EncodedSizes;
 import java.util.List;
 
@@ -37,6 +38,9 @@ public record CommandBatch(
         return COMMAND_BYTES
                 + switch (command) {
                     case Command.SubmitTicket submit -> submit.request().estimateBytes();
+                    case Command.ReportActivity report ->
+                        StatementReport.estimateTotalBytes(report.statements())
+                                + 128L * report.logins().size();
                     case Command.CommitTransaction commit -> EncodedSizes.estimateChanges(commit.changes());
                     default -> 0;
                 };

@@ -11,10 +11,14 @@ public sealed interface Outcome {
      *
      * @param writtenRowCount null for a read
      * @param isCacheHit whether the rows came from the result cache
+     * @param resultRowCount null for a write
      */
-    record Succeeded(@Nullable Long writtenRowCount, boolean isCacheHit) implements Outcome {
+    record Succeeded(
+            @Nullable Long writtenRowCount,
+            boolean isCacheHit,
+            @Nullable Long resultRowCount) implements Outcome {
         public Succeeded(@Nullable Long writtenRowCount) {
-            this(writtenRowCount, false);
+            this(writtenRowCount, false, null);
         }
     }
 

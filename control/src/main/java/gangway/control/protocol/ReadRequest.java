@@ -60,4 +60,7 @@ public sealed interface ReadRequest {
 
     /** Returns {@link ReadResult.UncheckedWorkers}, which also depends on the heartbeats that the manager has received. */
     record ListUncheckedWorkers() implements ReadRequest {}
+
+    /** Returns {@link ReadResult.AuditRecords}, with records only if the coordinator is the history's writer or {@code takesOver}. */
+    record ListAuditRecords(String coordinatorName, boolean takesOver) implements ReadRequest {}
 }

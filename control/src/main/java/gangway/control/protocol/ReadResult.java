@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.audit.AuditRecord;
 import gangway.control.catalog.Team;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.TeamUsage;
@@ -88,4 +89,8 @@ public sealed interface ReadResult {
      * @param verifiedWorkerIndexes the workers that have finished the verification that a drain requires
      */
     record UncheckedWorkers(List<String> names, List<Integer> verifiedWorkerIndexes) implements ReadResult {}
+
+    /** The range of positions in the history's outbox and, if the reader {@code isWriter}, the oldest of those records. */
+    record AuditRecords(long firstPosition, long endPosition, List<AuditRecord> records, boolean isWriter)
+            implements ReadResult {}
 }

@@ -52,7 +52,8 @@ public final class ClusterStateMachine {
                     List.of(),
                     new TicketHistory.Snapshot(0, List.of(), List.of()),
                     Map.of(),
-                    RequestRegistry.Snapshot.EMPTY),
+                    RequestRegistry.Snapshot.EMPTY,
+                    null),
             List.of(),
             List.of(),
             List.of(),
@@ -394,6 +395,11 @@ public final class ClusterStateMachine {
                     raiseClusterVersion(clusterVersion);
                 }
             }
+            case Command.ReportActivity report -> {
+                report.statements()
+                        .forEach(statement -> tickets.audit.applyReport(coordinator, statement, getCatalog()));
+                tickets.audit.addLogins(coordinator, report.logins(), getCatalog());
+            }
         }
     }
 
@@ -445,6 +451,7 @@ public final class ClusterStateMachine {
         coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseExpired());
         ownership.revokeLease(coordinator.getCoordinatorId());
         pins.removePins(coordinator.getCoordinatorId());
+        tickets.audit.onLeaseExpired(coordinator.getCoordinatorId());
     }
 
     private void registerWorker(WorkerIdentity identity) {

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlError;
@@ -50,11 +51,15 @@ final class CommitProcessor {
         Catalog catalog = catalogs.getCatalog();
         tickets.requests.expireCommits();
         List<CatalogChange> changes = appendHistoryTrims(commit);
+        List<CatalogChange.AuditChange> auditChanges =
+                ImmutableList.copyOf(Iterables.filter(changes, CatalogChange.AuditChange.class));
+        changes.removeIf(CatalogChange.AuditChange.class::isInstance);
         prependRetention(changes);
         prependCommitTime(changes);
         Catalog newCatalog;
         try {
             validateTransaction(commit);
+            tickets.audit.checkCommit(auditChanges);
             newCatalog = catalog.applyChanges(changes);
             StorageLimits.checkChanges(catalog, changes, newCatalog);
         } catch (RuntimeException exception) {
@@ -69,6 +74,7 @@ final class CommitProcessor {
             coordinators.sendReply(coordinatorId, commit.requestId(), context.stateIndex, error);
             return;
         }
+        tickets.audit.applyCommit(coordinatorId, auditChanges, catalog);
         tickets.closeWrites(commit.writeIds(), null);
         if (commit.request() != null) {
             tickets.requests.recordCommit(commit.request());

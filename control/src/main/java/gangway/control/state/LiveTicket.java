@@ -78,6 +78,10 @@ public final class LiveTicket {
     /** Set by the command that finishes the ticket, so no snapshot has it. */
     boolean isCacheHit;
 
+    /** Like {@link #isCacheHit}. */
+    @Nullable
+    Long resultRowCount;
+
     /** The catalog version of the latest grant. */
     long grantCatalogVersion;
 
@@ -176,7 +180,7 @@ public final class LiveTicket {
                 request.applicationName(),
                 request.backendPid(),
                 request.requestId(),
-                truncateText(request.sql()),
+                truncateText(request.getDisplayedSql()),
                 admission.getSequence(),
                 state,
                 queueStatus,

@@ -64,6 +64,7 @@ record StateReader(
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();
+            case ReadRequest.ListAuditRecords list -> tickets.audit.readRecords(list);
             case ReadRequest.ListUncheckedWorkers() ->
                 throw new IllegalArgumentException("the replicated state cannot answer " + request);
         };

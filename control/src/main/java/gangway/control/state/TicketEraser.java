@@ -27,6 +27,7 @@ record TicketEraser(ApplyContext context, TicketRegistry tickets, CoordinatorReg
 
         tickets.history.eraseTexts(isErased);
         tickets.requests.eraseTexts(isErased);
+        tickets.audit.eraseOrphanedTexts();
         long firstListedId = Stream.concat(
                         listedIds.stream(), tickets.listTickets().stream().map(LiveTicket::getTicketId))
                 .min(Long::compare)

@@ -50,7 +50,8 @@ public final class TicketRegistry {
             List<LiveTicket.Snapshot> liveTickets,
             TicketHistory.Snapshot history,
             Map<String, TeamUsage> usageByTeam,
-            RequestRegistry.Snapshot requests) {}
+            RequestRegistry.Snapshot requests,
+            AuditRegistry.@Nullable Snapshot audit) {}
 
     /** The tickets of connections that the current entry has created. */
     final List<Long> newTicketIds = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class TicketRegistry {
     final TicketHistory history;
     final UsageLedger usage;
     final RequestRegistry requests;
+    final AuditRegistry audit;
     final OpenWrites writes;
     final TicketDeadlines deadlines;
     final TicketPlans plans;
@@ -91,6 +93,7 @@ public final class TicketRegistry {
         history = new TicketHistory(saved.history());
         requests = new RequestRegistry(context, history, saved.requests());
         usage = new UsageLedger(saved.usageByTeam());
+        audit = new AuditRegistry(context, coordinators, saved.audit());
         Map<Long, AdmissionRequest> requests = scheduler.restoreSnapshot(
                 snapshot.scheduler(),
                 Lists.transform(saved.liveTickets(), LiveTicket.Snapshot::admission),
@@ -129,6 +132,7 @@ public final class TicketRegistry {
                 context.wallTimeMillis);
         ticket.setOwner(coordinator);
         addTicket(ticket);
+        audit.onTicketCreated(coordinator, request, catalog);
         if (!request.isDetached()) {
             ticket.clientCoordinatorId = coordinatorId;
             newTicketIds.add(ticket.getTicketId());
@@ -187,6 +191,7 @@ public final class TicketRegistry {
                 ticket.writtenRowCount = succeeded.writtenRowCount();
                 if (ticket.writeId == 0) {
                     ticket.isCacheHit = succeeded.isCacheHit();
+                    ticket.resultRowCount = succeeded.resultRowCount();
                     finishTicket(ticket, TicketState.SUCCEEDED, null);
                 }
             }
@@ -207,6 +212,7 @@ public final class TicketRegistry {
         if (ticket != null) {
             ticket.cpuMillis += cpuMillis;
             usage.addCpuTime(ticket.request.team(), cpuMillis);
+            audit.addUsage(ticket.request, cpuMillis, 0);
             return;
         }
         Ticket finished = history.findTicket(ticketId);
@@ -291,7 +297,8 @@ public final class TicketRegistry {
                 ticketsById.values().stream().map(LiveTicket::createSnapshot).toList(),
                 history.createSnapshot(),
                 usage.createSnapshot(),
-                requests.createSnapshot());
+                requests.createSnapshot(),
+                audit.createSnapshot());
     }
 
     private @Nullable SqlError findRefusal(QueryRequest request, Priority priority, Catalog catalog) {
@@ -313,7 +320,8 @@ public final class TicketRegistry {
         if (!(context.ruleVersion > 0 ? memory : memoryOfRuleVersionZero).canAddRequest(request, 0)) {
             return TicketErrors.createMemoryFull(team);
         }
-        return PriorityRules.findRefusal(catalog, request.userName(), team.name(), priority);
+        SqlError error = audit.findRefusal(request);
+        return error != null ? error : PriorityRules.findRefusal(catalog, request.userName(), team.name(), priority);
     }
 
     private void issueGrant(LiveTicket ticket) {
@@ -385,10 +393,10 @@ public final class TicketRegistry {
     private void recordGrantEnd(LiveTicket ticket, long cpuMillis) {
         long durationMillis = context.clusterTimeMillis - ticket.grantedAtClusterMillis;
         ticket.runTime = new RunTime(ticket.runTime.getTotalMillis(context.wallTimeMillis), 0);
-        usage.recordGrantEnd(
-                ticket.request.team(),
-                cpuMillis,
-                durationMillis * ticket.admission.requireVector().getTotalThreads());
+        long reservedThreadMillis =
+                durationMillis * ticket.admission.requireVector().getTotalThreads();
+        usage.recordGrantEnd(ticket.request.team(), cpuMillis, reservedThreadMillis);
+        audit.addUsage(ticket.request, cpuMillis, reservedThreadMillis);
     }
 
     void revokeTicket(LiveTicket ticket, TicketState state, SqlError error) {
@@ -416,6 +424,7 @@ public final class TicketRegistry {
                 error != null && context.ruleVersion > 0 ? LiveTicket.truncateError(error) : error);
         history.addTicket(finished);
         requests.onTicketFinished(finished, ticket.request);
+        audit.onTicketFinished(ticket.request, finished, ticket.resultRowCount);
     }
 
     private void addTicket(LiveTicket ticket) {
@@ -439,7 +448,7 @@ public final class TicketRegistry {
         return ticketsById.values().stream().filter(filter).toList();
     }
 
-    private static TicketState getFinalState(SqlError error) {
+    public static TicketState getFinalState(SqlError error) {
         return error.state() == SqlState.QUERY_CANCELED ? TicketState.CANCELLED : TicketState.FAILED;
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
+import gangway.control.audit.StatementDetails;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param statementTimeMicros likewise, its {@code statement_timestamp()}
  * @param contextHash covers what else decides the result of a connection's read with a request id; otherwise 0
  * @param writtenTableId the table that the statement's first plan writes, whose layout changes wait for it, or 0
+ * @param details what the query history records, or null if it does not record the ticket
  */
 public record QueryRequest(
         String team,
@@ -46,7 +48,8 @@ public record QueryRequest(
         long transactionTimeMicros,
         long statementTimeMicros,
         long contextHash,
-        long writtenTableId) {
+        long writtenTableId,
+        @Nullable StatementDetails details) {
     private static final int VALUE_BYTES = 16;
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
@@ -88,7 +91,8 @@ public record QueryRequest(
                 0,
                 0,
                 0,
-                0);
+                0,
+                null);
     }
 
     public QueryRequest withUser(long newUserId, boolean newIsPrivileged) {
@@ -131,7 +135,8 @@ public record QueryRequest(
                 newTransactionTimeMicros,
                 newStatementTimeMicros,
                 contextHash,
-                writtenTableId);
+                writtenTableId,
+                details);
     }
 
     private QueryRequest copyWith(
@@ -160,7 +165,38 @@ public record QueryRequest(
                 transactionTimeMicros,
                 statementTimeMicros,
                 contextHash,
-                writtenTableId);
+                writtenTableId,
+                details);
+    }
+
+    /** The request does not repeat its own text within {@code newDetails}. */
+    public QueryRequest withDetails(@Nullable StatementDetails newDetails) {
+        return new QueryRequest(
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                parameterTypes,
+                parameterValues,
+                settings,
+                isWrite,
+                isDetached,
+                deletedTableId,
+                needsSession,
+                userId,
+                isPrivileged,
+                transactionTimeMicros,
+                statementTimeMicros,
+                contextHash,
+                writtenTableId,
+                newDetails != null && newDetails.sql().equals(sql) ? newDetails.withSql("") : newDetails);
+    }
+
+    /** Returns the statement as its client sent it. With a request id it returns {@link #sql}, which a repeat is compared with. */
+    public String getDisplayedSql() {
+        return details == null || details.sql().isEmpty() || requestId != null ? sql : details.sql();
     }
 
     public @Nullable RequestKey findRequestKey() {
@@ -180,6 +216,7 @@ public record QueryRequest(
     /** Returns the approximate size of the statement, its parameters and its settings. */
     public long estimateBytes() {
         return countUtf8Bytes(sql)
+                + (details == null ? 0 : details.estimateBytes())
                 + estimateBytes(parameterValues)
                 + estimateBytes(settings.keySet())
                 + estimateBytes(settings.values());

@@ -16,6 +16,7 @@ import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.coordinator.audit.AuditEraser;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.query.QueryRunner;
@@ -236,12 +237,18 @@ public final class AdministrationStatements {
         session.getTransaction().requireSingleStatement("ERASE");
         session.getTransaction().requireWritable("ERASE");
         List<Long> selectedIds = listFinishedTicketIds(conditionSql);
+        long rowCount = new AuditEraser(session, queries.getDirectory()).eraseStatements(conditionSql, selectedIds);
+        if (rowCount > 0) {
+            session.sendNotice("erased %s statements in gangway.query_history".formatted(rowCount));
+        }
         // A condition that reads a stored table has had a ticket of its own, whose end precedes this barrier.
         session.synchronizeCatalog();
         // No condition can match a discarded text, which the record of a request id may still have.
-        List<Long> impliedIds =
-                listFinishedTicketIds("sql = '' OR (backend_pid = pg_backend_pid() AND starts_with(sql, %s))"
-                        .formatted(SqlQuoting.quoteLiteral(FINISHED_TICKETS_SQL)));
+        List<Long> impliedIds = listFinishedTicketIds(
+                "sql = '' OR (backend_pid = pg_backend_pid() AND (starts_with(sql, %s) OR starts_with(sql, %s)))"
+                        .formatted(
+                                SqlQuoting.quoteLiteral(FINISHED_TICKETS_SQL),
+                                SqlQuoting.quoteLiteral(AuditEraser.SQL_PREFIX)));
         List<Long> ticketIds = ImmutableList.copyOf(Iterables.concat(selectedIds, impliedIds));
         session.getServices()
                 .queries()

@@ -9,6 +9,7 @@ import com.google.common.graph.Traverser;
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Team;
@@ -27,7 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** One version of the catalog, without workers and temporary schemas. Stored as: format version, CRC-32C, record. */
+/** One version of the catalog, without workers, temporary schemas and the query history. Stored as: format version, CRC-32C, record. */
 public record BackupManifest(
         Map<String, ObjectAttributes> schemas,
         List<BackupTable> tables,
@@ -42,8 +43,8 @@ public record BackupManifest(
     private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
     static BackupManifest fromCatalog(Catalog catalog) {
-        Map<String, ObjectAttributes> schemas =
-                ImmutableMap.copyOf(Maps.filterKeys(catalog.schemas(), name -> !CatalogView.isTemporarySchema(name)));
+        Map<String, ObjectAttributes> schemas = ImmutableMap.copyOf(Maps.filterKeys(
+                catalog.schemas(), name -> !CatalogView.isTemporarySchema(name) && !name.equals(AuditSchema.NAME)));
         return new BackupManifest(
                 schemas,
                 catalog.tables().values().stream()

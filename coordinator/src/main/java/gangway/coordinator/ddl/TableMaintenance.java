@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
@@ -111,7 +112,8 @@ final class TableMaintenance {
                                 || view.getCatalog().history().getHistory(table).byteCount() > 0)
                         .map(Table::definition)
                         .filter(table ->
-                                !CatalogView.isTemporarySchema(table.name().schema()))
+                                !CatalogView.isTemporarySchema(table.name().schema())
+                                        && !AuditSchema.containsRelation(table.name()))
                         .toList()
                 : statement.tables().stream()
                         .map(target -> view.requireRelation(target.name()))

@@ -326,7 +326,10 @@ final class QueryExecution {
                 grant,
                 unconfirmedWorkers,
                 statistics,
-                new Outcome.Succeeded(write == null ? null : write.rowCount(), isCacheHit));
+                new Outcome.Succeeded(
+                        write == null ? null : write.rowCount(),
+                        isCacheHit,
+                        write == null ? spool.getRowCount() : null));
         handle.publishSuccess(
                 spool, statistics, write == null ? null : owner.acceptWrite(statement.getSpecification(), write));
         endQuery(null);

@@ -20,6 +20,7 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.audit.AuditReporter;
 import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
@@ -72,10 +73,13 @@ public final class QueryService implements AutoCloseable {
     private final AtomicLong submissionCount = new AtomicLong();
     private final NodeTimer timer = new NodeTimer("coordinator-timer");
     private final TextEraser eraser;
+    private final AuditReporter auditReporter;
     private volatile @Nullable DetachedAnalyzer detachedAnalyzer;
 
     /** Registers the message handlers with {@code endpoint}, which the caller starts afterwards. */
-    public QueryService(NodeConfig config, RpcEndpoint endpoint, ResultCache.Options cacheOptions) throws IOException {
+    public QueryService(
+            NodeConfig config, RpcEndpoint endpoint, ResultCache.Options cacheOptions, boolean recordsHistory)
+            throws IOException {
         SpoolSpace spoolSpace = SpoolSpace.create(
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
@@ -104,6 +108,7 @@ public final class QueryService implements AutoCloseable {
                 ConcurrentHashMap.newKeySet(),
                 attempts);
 
+        auditReporter = new AuditReporter(controlPlane, recordsHistory);
         eraser = new TextEraser(endpoint);
         eraser.addListener(erasure -> retainedResults.eraseResults(erasure::includesTicket));
         eraser.addListener(_ -> services.resultCache().removeAllResults());
@@ -137,6 +142,7 @@ public final class QueryService implements AutoCloseable {
     public void start(DetachedAnalyzer analyzer) {
         detachedAnalyzer = analyzer;
         services.controlPlane().start();
+        timer.schedulePeriodic(AuditReporter.FLUSH_INTERVAL, auditReporter::flushReports);
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             services.workers().onTick();
             attempts.values().forEach(Attempt::onTick);
@@ -157,6 +163,10 @@ public final class QueryService implements AutoCloseable {
 
     public TextEraser getEraser() {
         return eraser;
+    }
+
+    public AuditReporter getAuditReporter() {
+        return auditReporter;
     }
 
     public CpuTimeHistory getCpuTimes() {

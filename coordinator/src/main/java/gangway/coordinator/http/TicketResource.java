@@ -52,12 +52,14 @@ final class TicketResource {
     TicketResource(QueryService queries) {
         this.queries = queries;
         reader = new ClusterReader(queries.getControlPlane());
-        ticketFields = TicketsTable.createTable(reader).getColumns();
+        ticketFields = TicketsTable.listColumns();
     }
 
     void submitQuery(Exchange exchange, Identity identity) throws IOException {
-        QueryRequest request =
-                callWithTransferPermit(identity, () -> SubmissionParser.parseSubmission(exchange, identity));
+        QueryRequest request = queries.getAuditReporter()
+                .describeRequest(
+                        callWithTransferPermit(identity, () -> SubmissionParser.parseSubmission(exchange, identity)),
+                        exchange.getClientAddress());
         Ticket ticket;
         try {
             ticket = requireTicket(ClusterReader.awaitReply(queries.submitDetached(request)), identity);
@@ -73,6 +75,10 @@ final class TicketResource {
                     ? null
                     : reader.findTicketOfRequest(request.requestId(), identity);
             if (ticket == null) {
+                // After a timeout the ticket may exist, and then has a record of its own.
+                if (exception.getState() != SqlState.CANNOT_CONNECT_NOW) {
+                    queries.getAuditReporter().reportRefusal(request, exception.getError());
+                }
                 throw exception;
             }
         }

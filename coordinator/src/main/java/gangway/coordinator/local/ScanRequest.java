@@ -61,8 +61,6 @@ public record ScanRequest(
 
     /** Looks up a stored or virtual relation, whichever session or team it belongs to. */
     public @Nullable Relation findRelation(QualifiedName name) {
-        return virtualTables.getSchemaNames().contains(name.schema())
-                ? virtualTables.findDefinition(name)
-                : catalog().findRelation(name);
+        return virtualTables.findRelation(name, catalog());
     }
 }

@@ -79,6 +79,10 @@ public final class VirtualTable<T> {
                 .iterator();
     }
 
+    public Batch createBatch(List<T> elements) {
+        return createBatch(elements, columns);
+    }
+
     private Batch createBatch(List<T> elements, List<Column<T>> selectedColumns) {
         Vector[] vectors = new Vector[selectedColumns.size()];
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {

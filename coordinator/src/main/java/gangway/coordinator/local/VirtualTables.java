@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import gangway.columnar.Batch;
+import gangway.control.catalog.Catalog;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +48,12 @@ public final class VirtualTables {
 
     public @Nullable VirtualTableDefinition findDefinition(QualifiedName name) {
         return definitions.get(name);
+    }
+
+    /** Looks up a virtual table, and then a stored relation. Those of the query history share a schema with virtual tables. */
+    public @Nullable Relation findRelation(QualifiedName name, Catalog catalog) {
+        Relation definition = schemaNames.contains(name.schema()) ? definitions.get(name) : null;
+        return definition != null ? definition : catalog.findRelation(name);
     }
 
     /** Returns every row and column of {@code table} as boxed values. */

@@ -7,6 +7,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.coordinator.audit.AuditTables;
 import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
@@ -72,6 +73,17 @@ public final class CatalogFunctions {
                 Optional.of(rolesByOid
                         .get()
                         .getOrDefault(arguments.getInt(0), "unknown (OID=%s)".formatted(arguments.getLong(0))));
+            case "gangway_is_administrator" ->
+                Optional.of(view.getAccess().identity().isAdministrator());
+            case "gangway_team_key" ->
+                Optional.ofNullable(view.getCatalog()
+                                .teams()
+                                .get(view.getAccess().identity().team()))
+                        .map(team -> AuditTables.formatTeamKey(team.name(), team.creationVersion()));
+            case "gangway_user_key" ->
+                Optional.of(AuditTables.formatUserKey(
+                        view.getAccess().identity().userName(),
+                        view.getAccess().identity().userId()));
             case "pg_table_is_visible" -> findRelation(arguments).map(this::isVisible);
             case "pg_type_is_visible" ->
                 PostgresTypes.findType(arguments.getInt(0)).map(_ -> true);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import gangway.columnar.ValueDomain;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
@@ -143,11 +144,14 @@ record CatalogObjects(ScanRequest request) {
 
     Stream<String> listSchemas() {
         return Stream.concat(
-                request.virtualTables().getSchemaNames().stream(), getCatalog().schemas().keySet().stream());
+                        request.virtualTables().getSchemaNames().stream(), getCatalog().schemas().keySet().stream())
+                .distinct();
     }
 
     ObjectAttributes getSchemaAttributes(String schema) {
-        return getCatalog().schemas().getOrDefault(schema, BUILT_IN);
+        return schema.equals(AuditSchema.NAME)
+                ? BUILT_IN
+                : getCatalog().schemas().getOrDefault(schema, BUILT_IN);
     }
 
     /** A user and a team with the same name are one role. */

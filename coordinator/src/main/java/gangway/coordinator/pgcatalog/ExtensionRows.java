@@ -21,9 +21,13 @@ final class ExtensionRows {
     static Stream<CatalogRow> listMembers(CatalogObjects objects) {
         return Stream.concat(
                 Stream.of(describeMember(objects, "pg_namespace", Oids.getSchemaOid(SystemTables.SCHEMA_NAME))),
-                objects.request().virtualTables().getDefinitions().stream()
-                        .filter(table -> table.name().schema().equals(SystemTables.SCHEMA_NAME))
-                        .map(table -> describeMember(objects, "pg_class", Oids.getVirtualTableOid(table.name()))));
+                Stream.concat(
+                                objects.request().virtualTables().getDefinitions().stream()
+                                        .filter(table -> table.name().schema().equals(SystemTables.SCHEMA_NAME))
+                                        .map(table -> Oids.getVirtualTableOid(table.name())),
+                                objects.getCatalog().getRelationIdsInSchema(SystemTables.SCHEMA_NAME).values().stream()
+                                        .map(Oids::getRelationOid))
+                        .map(oid -> describeMember(objects, "pg_class", oid)));
     }
 
     private static CatalogRow describeMember(CatalogObjects objects, String catalogName, int oid) {

@@ -6,6 +6,7 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.state.SessionClient;
+import java.net.InetAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ final class ClientConnection implements SessionClient {
                 }
             });
         }
+    }
+
+    @Override
+    public InetAddress findAddress() {
+        return socket.getClientAddress();
     }
 
     @Override

@@ -3,6 +3,7 @@ package gangway.coordinator.pgwire;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.security.Identity;
 import gangway.coordinator.security.ScramExchange;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.SessionManager;
@@ -76,14 +77,22 @@ final class StartupHandshake {
                     "this server accepts only TLS connections",
                     "Connect with sslmode=verify-full and the cluster's ca.crt as sslrootcert.");
         }
-        if (authenticator.isPasswordRequired()) {
-            verifyPassword(
-                    authenticator.startExchange(userName, socket.getClientAddress(), socket.getServerCertificate()),
-                    reader,
-                    writer);
-        }
-        writer.writeAuthentication(AUTHENTICATION_OK, "");
-        Session session = sessions.openSession(authenticator.resolveIdentity(userName), parameters, client);
+        Identity identity = authenticator.recordLogin(
+                userName,
+                socket.getClientAddress(),
+                /* isRequest= */ false,
+                () -> {
+                    if (authenticator.isPasswordRequired()) {
+                        verifyPassword(
+                                authenticator.startExchange(
+                                        userName, socket.getClientAddress(), socket.getServerCertificate()),
+                                reader,
+                                writer);
+                    }
+                    writer.writeAuthentication(AUTHENTICATION_OK, "");
+                    return authenticator.resolveIdentity(userName);
+                });
+        Session session = sessions.openSession(identity, parameters, client);
         writer.writeBackendKey(session.getProcessId(), session.getSecretKey());
         return session;
     }

@@ -37,6 +37,7 @@ public final class CopyStatements {
         session.synchronizeCatalog();
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.requireTable(statement.table());
+        session.getRecorder().noteWrittenRelation(table.name());
         view.getAccess().requirePrivilege(table, Privilege.INSERT);
         session.getTransaction().recordUse(List.of(table));
         CopyOptions options = parseOptions(statement.options(), true);

@@ -11,6 +11,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.audit.AuditWriter;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.ReadSet;
@@ -22,6 +23,7 @@ import gangway.engine.vector.BatchSizes;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
@@ -175,6 +177,7 @@ public final class QueryRunner {
                 ? query
                 : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), query.tableSource(), resolver)
                         .withMaintenance(query.isMaintenance());
+        session.getRecorder().noteQuery(view, currentQuery.prepared());
         currentQuery.checkPrivileges(view);
         BoundQuery bound = currentQuery
                 .prepared()
@@ -195,8 +198,19 @@ public final class QueryRunner {
             if (!CATALOG_DEPENDENT_CLASSES.contains(state.getCode().substring(0, 2))) {
                 throw exception;
             }
+            if (AuditWriter.concernsMissingTable(exception.getError())) {
+                createHistoryTables();
+            }
             session.synchronizeCatalog();
             return action.apply(session.getCatalogView());
+        }
+    }
+
+    private void createHistoryTables() {
+        try {
+            AuditWriter.createMissingTables(session.getServices(), directory);
+        } catch (SqlException _) {
+            // Another coordinator has created them, or the repeated analysis reports that they are missing.
         }
     }
 
@@ -309,6 +323,15 @@ public final class QueryRunner {
     /** Stores the buffered rows of {@code INSERT} statements. Required before a commit, a savepoint or a utility statement. */
     public void flushInserts() {
         insertBuffer.flushRows();
+    }
+
+    /** Stores complete rows of {@code table} under one ticket, as part of the transaction. */
+    public void insertRows(String sql, TableDefinition table, Batch rows) {
+        var _ = tickets.insertRows(sql, table, rows);
+    }
+
+    public SessionDirectory getDirectory() {
+        return directory;
     }
 
     public void discardInserts() {

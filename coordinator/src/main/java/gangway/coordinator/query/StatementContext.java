@@ -81,7 +81,10 @@ final class StatementContext implements EvaluationContext {
             }
             case "pg_cancel_backend" -> signalSession(arguments.getInt(0), false);
             case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);
-            case "gangway_export_manifest" -> new BackupFunctions(session).exportManifest(arguments);
+            case "gangway_export_manifest" -> {
+                session.getRecorder().markSensitive();
+                yield new BackupFunctions(session).exportManifest(arguments);
+            }
             case "gangway_read_segment" -> new BackupFunctions(session).readSegment(arguments);
             case "gangway_stage_table" -> new BackupFunctions(session).stageTable(arguments);
             case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
@@ -96,6 +99,7 @@ final class StatementContext implements EvaluationContext {
     }
 
     private boolean signalSession(int processId, boolean isTermination) {
+        session.getRecorder().markSensitive();
         return directory.signalSession(
                 new SessionRequest.Signal(processId, view.getAccess().identity(), isTermination));
     }

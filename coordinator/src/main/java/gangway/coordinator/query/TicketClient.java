@@ -86,13 +86,16 @@ final class TicketClient {
 
     private SubmittedQuery submitQuery(QueryInvocation invocation, Map<String, String> settingValues) {
         PreparedQuery prepared = invocation.query().prepared();
-        QueryRequest request = createRequest(
-                invocation.view(),
-                invocation.query().sql(),
-                prepared.getParameterTypes(),
-                invocation.parameters(),
-                prepared.findWriteTarget() == null ? prepared : null,
-                settingValues);
+        QueryRequest request = session.getRecorder()
+                .describeTicket(
+                        createRequest(
+                                invocation.view(),
+                                invocation.query().sql(),
+                                prepared.getParameterTypes(),
+                                invocation.parameters(),
+                                prepared.findWriteTarget() == null ? prepared : null,
+                                settingValues),
+                        null);
         if (request.estimateBytes() > MAX_REQUEST_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -151,7 +154,10 @@ final class TicketClient {
         view.requireOutsideSnapshot(table);
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
-                createRequest(view, sql, List.of(), List.of(), null, settings.getExecutionValues()),
+                session.getRecorder()
+                        .describeTicket(
+                                createRequest(view, sql, List.of(), List.of(), null, settings.getExecutionValues()),
+                                table),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
                 List.of(),
@@ -256,7 +262,8 @@ final class TicketClient {
                 session.getLatestStatement().transactionTimeMicros(),
                 session.getLatestStatement().timeMicros(),
                 requestId == null || isWrite ? 0 : hashContext(view, types, literalSession),
-                /* writtenTableId= */ 0);
+                /* writtenTableId= */ 0,
+                /* details= */ null);
     }
 
     /** The resolved search path includes the session's temporary schema, if it has one. */
@@ -285,6 +292,7 @@ final class TicketClient {
         session.getCancellation().throwIfCanceled();
         session.reportMissingLeader();
         QueryHandle handle = session.getServices().queries().submitQuery(specification);
+        session.getRecorder().trackSubmission(specification.request(), handle.getTicketId());
         session.getCancellation().setTarget(handle::cancel);
         return handle;
     }

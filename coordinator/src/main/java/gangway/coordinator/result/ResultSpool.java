@@ -110,7 +110,7 @@ public final class ResultSpool implements AutoCloseable {
         notifyAll();
     }
 
-    synchronized long getRowCount() {
+    public synchronized long getRowCount() {
         return rowCount;
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
@@ -57,8 +58,9 @@ public record AccessControl(
 
     public boolean hasSchemaPrivilege(String schema, Privilege privilege) {
         ObjectAttributes attributes = findSchemaAttributes(schema);
-        if (attributes == null) {
-            // The schemas of virtual tables are not stored.
+        if (attributes == null
+                || (schema.equals(AuditSchema.NAME) && !identity.team().equals(AuditSchema.TEAM))) {
+            // The schemas of virtual tables are not stored, except that the query history has tables in one.
             return privilege == Privilege.USAGE;
         }
         return isOpenSchema(schema) || isGranted(attributes, privilege);
@@ -117,7 +119,7 @@ public record AccessControl(
 
     public boolean isSchemaOwner(String schema) {
         ObjectAttributes attributes = findSchemaAttributes(schema);
-        return attributes != null && identity.canActFor(attributes.owner());
+        return attributes != null && !schema.equals(AuditSchema.NAME) && identity.canActFor(attributes.owner());
     }
 
     public void requireSchemaOwner(String schema) {

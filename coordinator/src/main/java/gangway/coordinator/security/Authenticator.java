@@ -3,14 +3,17 @@ package gangway.coordinator.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Ticker;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
+import gangway.coordinator.audit.AuditReporter;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.node.credentials.Credentials;
 import java.net.InetAddress;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +39,14 @@ public final class Authenticator {
     private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(30);
 
     private final ControlPlane controlPlane;
+    private final AuditReporter reporter;
     private final @Nullable String initialAdministratorVerifier;
     private final @Nullable Credentials credentials;
     private final LoginLimiter limiter = new LoginLimiter(Ticker.systemTicker());
     private final PasswordChecker passwords = new PasswordChecker(limiter, ScramVerifier::matchesPassword);
 
-    public Authenticator(ControlPlane controlPlane, @Nullable Credentials credentials) {
+    public Authenticator(ControlPlane controlPlane, @Nullable Credentials credentials, AuditReporter reporter) {
+        this.reporter = reporter;
         this.controlPlane = controlPlane;
         this.credentials = credentials;
         initialAdministratorVerifier = credentials == null
@@ -58,6 +64,41 @@ public final class Authenticator {
      * identity's team may not exist yet.
      */
     public Identity authenticate(String userName, String password, InetAddress clientAddress) {
+        return recordLogin(
+                userName,
+                clientAddress,
+                /* isRequest= */ true,
+                () -> verifyPassword(userName, password, clientAddress));
+    }
+
+    /** Runs {@code login}, and adds its outcome to the login history. An HTTP client logs in with each request. */
+    public Identity recordLogin(
+            String userName, InetAddress clientAddress, boolean isRequest, Supplier<Identity> login) {
+        String method = isPasswordRequired() ? "password" : "trust";
+        try {
+            Identity identity = login.get();
+            reporter.reportLogin(identity.toActor(clientAddress), method, null, isRequest);
+            return identity;
+        } catch (SqlException exception) {
+            reporter.reportLogin(
+                    describeFailedLogin(userName).toActor(clientAddress), method, exception.getState(), isRequest);
+            throw exception;
+        }
+    }
+
+    /** The default team of a known user sees the failure. */
+    private Identity describeFailedLogin(String userName) {
+        User user = findUser(controlPlane.getCatalog(), userName);
+        return user == null
+                        || !controlPlane
+                                .getCatalog()
+                                .teams()
+                                .containsKey(user.teams().getFirst())
+                ? new Identity(Ascii.truncate(userName, MAX_NAME_BYTES + 1, "..."), 0, "", true)
+                : new Identity(user.name(), user.id(), user.teams().getFirst(), user.isAdministrator());
+    }
+
+    private Identity verifyPassword(String userName, String password, InetAddress clientAddress) {
         if (!isPasswordRequired()) {
             return findIdentity(userName);
         }
@@ -162,9 +203,9 @@ public final class Authenticator {
         return createIdentity(user, role, false);
     }
 
-    /** The views of team {@code admin} read every table, so acting for it amounts to being an administrator. */
+    /** The views of team {@code admin} read every table, and the history's team owns every team's statements. */
     private static Identity createIdentity(User user, String team, boolean isAdministrator) {
-        if (team.equals(User.ADMINISTRATOR_NAME) && !user.isAdministrator()) {
+        if ((team.equals(User.ADMINISTRATOR_NAME) || team.equals(AuditSchema.TEAM)) && !user.isAdministrator()) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "user \"%s\" must be an administrator to act for team \"%s\"".formatted(user.name(), team),

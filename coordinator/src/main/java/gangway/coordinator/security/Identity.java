@@ -1,7 +1,10 @@
 package gangway.coordinator.security;
 
+import com.google.common.net.InetAddresses;
+import gangway.control.audit.Actor;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
+import java.net.InetAddress;
 
 /**
  * An authenticated user who acts for one team.
@@ -35,5 +38,9 @@ public record Identity(String userName, long userId, String team, boolean isAdmi
     /** Returns whether this identity may cancel the queries of {@code otherTeam}, and alter what it owns. */
     public boolean canActFor(String otherTeam) {
         return isAdministrator || team.equals(otherTeam);
+    }
+
+    public Actor toActor(InetAddress clientAddress) {
+        return new Actor(team, userName, userId, isAdministrator, InetAddresses.toAddrString(clientAddress));
     }
 }

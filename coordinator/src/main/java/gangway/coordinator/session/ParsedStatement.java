@@ -3,6 +3,7 @@ package gangway.coordinator.session;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.audit.RecordedText;
 import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionMemory;
 import gangway.sql.syntax.AdministrationStatement;
@@ -20,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param sql the text, or a description if the text may contain a password, or a value to erase
  * @param offset the number of code points before the statement in its script
  * @param syntax null for a query or write, which only the planner parses
+ * @param sentSql the text for the query history: with the comments around it, and without passwords or values to erase
  */
-record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
+record ParsedStatement(String sql, int offset, @Nullable Statement syntax, String sentSql) {
+    ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
+        this(sql, offset, syntax, sql);
+    }
+
     /** An estimate of the peak heap of the syntax tree, the analysis and the plan. */
     private static final int HEAP_BYTES_PER_TOKEN = 200;
 
@@ -59,7 +65,13 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
                 case AdministrationStatement.EraseTickets _ -> SqlText.redactLiterals(text.text());
                 case null, default -> text.text();
             };
-            statements.add(new ParsedStatement(sql, text.offset(), syntax));
+            String sentSql = switch (syntax) {
+                case AdministrationStatement.CreateUser _, AdministrationStatement.AlterUser _ ->
+                    SqlText.redactPasswords(text.text());
+                case AdministrationStatement.EraseTickets _ -> sql;
+                case null, default -> text.commentedText();
+            };
+            statements.add(new ParsedStatement(sql, text.offset(), syntax, RecordedText.truncateText(sentSql)));
         }
         return statements;
     }

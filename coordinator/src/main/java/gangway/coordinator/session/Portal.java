@@ -76,6 +76,10 @@ public final class Portal {
         return result;
     }
 
+    boolean isStarted() {
+        return result != null;
+    }
+
     void awaitStoredRows() {
         if (result instanceof StatementResult.Rows rows) {
             rows.stream().awaitStoredRows();

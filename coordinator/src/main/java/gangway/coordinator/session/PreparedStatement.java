@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param query the analysis of that query or write, or of the one nested in {@code syntax}
  * @param declaredTypes the parameter types that the client gave, which {@code parameterTypes} completes
  * @param columns null if the statement returns no rows
+ * @param sentSql see {@link ParsedStatement#sentSql}
  */
 public record PreparedStatement(
         String sql,
@@ -28,7 +29,18 @@ public record PreparedStatement(
         @Nullable AnalyzedQuery query,
         List<DataType> declaredTypes,
         List<DataType> parameterTypes,
-        @Nullable List<ResultColumn> columns) {
+        @Nullable List<ResultColumn> columns,
+        String sentSql) {
+    PreparedStatement(
+            String sql,
+            @Nullable Statement syntax,
+            @Nullable AnalyzedQuery query,
+            List<DataType> declaredTypes,
+            List<DataType> parameterTypes,
+            @Nullable List<ResultColumn> columns) {
+        this(sql, syntax, query, declaredTypes, parameterTypes, columns, sql);
+    }
+
     /** The error of a statement whose result columns differ from those that its client was given. */
     static final SqlError RESULT_TYPE_CHANGED = new SqlError(
                     SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
@@ -37,7 +49,11 @@ public record PreparedStatement(
     static final PreparedStatement EMPTY = new PreparedStatement("", null, null, List.of(), List.of(), null);
 
     PreparedStatement withColumns(@Nullable List<ResultColumn> newColumns) {
-        return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, newColumns);
+        return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, newColumns, sentSql);
+    }
+
+    PreparedStatement withSentSql(String newSentSql) {
+        return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, columns, newSentSql);
     }
 
     AnalyzedQuery requireQuery() {

@@ -69,6 +69,7 @@ public final class PreparedStatements {
                 && (query.prepared().isCacheHit() || query.literalRows() != null);
         return STATEMENT_OVERHEAD_BYTES
                 + 3L * statement.sql().length()
+                + Math.max(0, statement.sentSql().length() - statement.sql().length())
                 + (isShared ? 0 : ParsedStatement.estimateAnalysisBytes(statement.sql()));
     }
 

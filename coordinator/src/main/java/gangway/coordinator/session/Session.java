@@ -107,11 +107,13 @@ public final class Session implements AutoCloseable {
         portals.closePortal("");
         messageAllocation.close();
         messageAllocation = state.getMemory().openAllocation();
+        state.getRecorder().startStatement(script, /* isParsed= */ false);
         List<ParsedStatement> statements = ParsedStatement.parseScript(script, messageAllocation);
         if (statements.isEmpty()) {
             return List.of(() -> new StatementResult.Command(""));
         }
         return Lists.transform(statements, statement -> () -> {
+            state.getRecorder().startStatement(statement.sentSql(), /* isParsed= */ true);
             state.startStatement(statement.sql());
             state.getTransaction().recordExecution(statements.size() > 1);
             PreparedStatement prepared = dispatcher.prepareStatement(statement, List.of());
@@ -126,11 +128,13 @@ public final class Session implements AutoCloseable {
 
     /** Prepares one statement. A parameter whose type is missing or {@code UNKNOWN} gets an inferred type. */
     public void prepareStatement(String name, String sql, List<DataType> parameterTypes) {
+        state.getRecorder().startStatement(sql, /* isParsed= */ false);
         if (name.isEmpty()) {
             preparedStatements.removeStatement(name);
         }
         preparedStatements.addStatement(name, state.getMemory(), allocation -> {
             ParsedStatement statement = ParsedStatement.parseSingleStatement(sql, allocation);
+            state.getRecorder().startStatement(statement == null ? "" : statement.sentSql(), /* isParsed= */ true);
             state.startStatement(statement == null ? "" : statement.sql());
             PreparedStatement prepared = statement == null
                     ? PreparedStatement.EMPTY
@@ -153,6 +157,7 @@ public final class Session implements AutoCloseable {
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
     public void startBinding(PreparedStatement statement) {
         parameterBytes = 0;
+        state.getRecorder().startStatement(statement.sentSql(), /* isParsed= */ true);
         state.startStatement(statement.sql());
     }
 
@@ -183,6 +188,11 @@ public final class Session implements AutoCloseable {
 
     /** Starts or continues a portal, which owns the result. */
     public StatementResult executePortal(Portal portal) {
+        if (portal.isStarted()) {
+            state.getRecorder().resumeStatement(portal.getStatement().sentSql());
+        } else {
+            state.getRecorder().startStatement(portal.getStatement().sentSql(), /* isParsed= */ true);
+        }
         state.startStatement(portal.getStatement().sql());
         dispatcher.checkTransactionStatus(portal.getStatement());
         state.getTransaction().recordExecution(/* isPartOfScript= */ false);
@@ -211,6 +221,7 @@ public final class Session implements AutoCloseable {
             state.startTimeout();
             newTag = retry.commitTransaction();
         }
+        state.getRecorder().finishStatement();
         state.getTransaction().releaseCachedCatalog();
         state.endRequest();
         return newTag;
@@ -263,6 +274,7 @@ public final class Session implements AutoCloseable {
     @Override
     public void close() {
         portals.closeAll();
+        state.getRecorder().finishStatement();
         transactionControl.rollback();
         state.endRequest();
         state.getMemory().close();

@@ -11,6 +11,7 @@ import gangway.control.catalog.Privilege;
 import gangway.control.catalog.User;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.ddl.RelationCreator;
 import gangway.coordinator.ddl.SchemaStatements;
@@ -31,12 +32,14 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
 import gangway.expression.SessionValues;
+import gangway.plan.catalog.QualifiedName;
 import gangway.planner.PreparedQuery;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the sessions of a coordinator. Thread-safe. */
@@ -50,6 +53,10 @@ public final class SessionManager {
         this.directory = directory;
         temporarySchemas = new TemporarySchemas(services.getControlPlane());
         Thread.ofVirtual().name("temporary-schema-cleanup").start(temporarySchemas::dropAbandonedSchemas);
+    }
+
+    public CoordinatorServices getServices() {
+        return services;
     }
 
     void stopCleanup() {
@@ -108,7 +115,7 @@ public final class SessionManager {
                     var _ = new SchemaStatements(session, queries)
                             .executeStatement(change, request.parameterTypes(), request.parameterValues());
                     return createSpecification(
-                            request,
+                            noteTables(request, List.of(), listChangedNames(session)),
                             session,
                             /* isWrite= */ true,
                             List.of(),
@@ -137,7 +144,10 @@ public final class SessionManager {
                                 target.table().id(), invocation.query().listWritePrivileges());
             }
             return createSpecification(
-                    request,
+                    noteTables(
+                            request,
+                            StatementRecorder.listTablesRead(invocation.view(), prepared),
+                            StatementRecorder.listTablesWritten(prepared)),
                     session,
                     target != null,
                     prepared.getColumns(),
@@ -150,6 +160,21 @@ public final class SessionManager {
             session.endRequest();
             session.getTransaction().releaseMemory();
         }
+    }
+
+    private static QueryRequest noteTables(QueryRequest request, List<String> tablesRead, List<String> tablesWritten) {
+        return request.details() == null
+                ? request
+                : request.withDetails(request.details().withTables(tablesRead, tablesWritten));
+    }
+
+    private static List<String> listChangedNames(SessionState session) {
+        Catalog committed = session.getServices().getControlPlane().getCatalog();
+        return session.getTransaction().captureView().changes().stream()
+                .flatMap(change -> Stream.ofNullable(StatementRecorder.findChangedName(change, committed)))
+                .map(QualifiedName::toString)
+                .distinct()
+                .toList();
     }
 
     private static boolean checkQuery(QueryInvocation invocation, boolean createsTable, CatalogView view) {

@@ -32,12 +32,14 @@ public record SessionStack(
             NodeConfig config,
             RpcEndpoint endpoint,
             @Nullable Credentials clientCredentials,
-            ResultCache.Options cacheOptions)
+            ResultCache.Options cacheOptions,
+            boolean recordsHistory)
             throws IOException {
         Planner planner = new Planner();
-        QueryService queries = new QueryService(config, endpoint, cacheOptions);
+        QueryService queries = new QueryService(config, endpoint, cacheOptions, recordsHistory);
         SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
-        Authenticator authenticator = new Authenticator(queries.getControlPlane(), clientCredentials);
+        Authenticator authenticator =
+                new Authenticator(queries.getControlPlane(), clientCredentials, queries.getAuditReporter());
         VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
                 Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
         SessionManager sessions = new SessionManager(

@@ -15,6 +15,7 @@ import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.DataStatement;
@@ -57,7 +58,9 @@ final class StatementDispatcher {
     PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
         checkTransactionStatus(statement.syntax());
         try {
-            return transactionControl.retryAsRepeat(() -> analyzeStatement(statement, parameterTypes));
+            return transactionControl
+                    .retryAsRepeat(() -> analyzeStatement(statement, parameterTypes))
+                    .withSentSql(statement.sentSql());
         } catch (SqlException exception) {
             if (session.getRequestIds().getLatestId().isEmpty()) {
                 throw exception;
@@ -76,7 +79,8 @@ final class StatementDispatcher {
                     null,
                     parameterTypes,
                     inferFromOriginal(statement.sql(), parameterTypes),
-                    null);
+                    null,
+                    statement.sentSql());
         }
     }
 
@@ -160,6 +164,9 @@ final class StatementDispatcher {
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
         Supplier<StatementResult> execution = () -> dispatchStatement(prepared, parameters);
+        if (isSensitive(prepared.syntax())) {
+            session.getRecorder().markSensitive();
+        }
         StatementResult result;
         if (prepared.isWrite()) {
             result = retry.executeWrite(prepared, () -> recorder.executeWrite(prepared, parameters, execution));
@@ -177,7 +184,16 @@ final class StatementDispatcher {
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
             StatementAuditLog.logStatement(session.getLatestIdentity(), prepared.syntax(), prepared.sql());
         }
+        session.getRecorder().markExecuted(result instanceof StatementResult.Command(String tag) ? tag : null);
         return result;
+    }
+
+    private static boolean isSensitive(@Nullable Statement syntax) {
+        return syntax instanceof SchemaStatement
+                || syntax instanceof AdministrationStatement
+                || (syntax instanceof SessionStatement.SetSetting set
+                        && !set.values().isEmpty()
+                        && Setting.findSetting(set.name()) == Setting.ROLE);
     }
 
     private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {

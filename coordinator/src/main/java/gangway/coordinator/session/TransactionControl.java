@@ -159,9 +159,11 @@ final class TransactionControl {
         if (!requestIds.hasStatements() && !transaction.hasChanges()) {
             transaction.commit(null);
         } else if (detectRepeat() || !tryCommitChanges()) {
+            session.getRecorder().recordFailedCommit();
             requestIds.requireCompleteRepeat();
             transaction.commit(null);
         }
+        session.getRecorder().recordCommit();
         requestIds.startNextTransaction();
         portals.holdAfterCommit();
     }
@@ -189,6 +191,7 @@ final class TransactionControl {
     void restart(SqlError conflict) {
         queries.discardInserts();
         transaction.restart(conflict);
+        session.getRecorder().recordFailedCommit();
         requestIds.clearStatements();
     }
 
@@ -196,6 +199,7 @@ final class TransactionControl {
         queries.discardInserts();
         portals.closeAfterRollback();
         transaction.rollback();
+        session.getRecorder().recordRollback(/* isWholeTransaction= */ true);
         requestIds.startNextTransaction();
     }
 
@@ -203,6 +207,7 @@ final class TransactionControl {
         transaction.requireBlock("ROLLBACK TO SAVEPOINT");
         queries.discardInserts();
         transaction.rollbackToSavepoint(name);
+        session.getRecorder().recordRollback(/* isWholeTransaction= */ false);
         portals.closeSinceSavepoint(transaction.getSavepointId());
         requestIds.recordRollback(transaction.getSavepointId());
     }
@@ -212,6 +217,7 @@ final class TransactionControl {
         if (!transaction.hasSavepoint()) {
             portals.closeAfterRollback();
         }
+        session.getRecorder().failStatement(cause);
         failedBlockModes = getModes();
         transaction.fail(cause);
         if (transaction.getStatus() == TransactionStatus.IDLE) {

@@ -128,9 +128,7 @@ public final class CatalogView implements RelationResolver {
                     ? catalog.findRelation(new QualifiedName(temporarySchema, name.name()))
                     : null;
         }
-        return virtualTables.getSchemaNames().contains(name.schema())
-                ? virtualTables.findDefinition(name)
-                : catalog.findRelation(name);
+        return virtualTables.findRelation(name, catalog);
     }
 
     /** Looks up a name as it was written in a statement. */

@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.coordinator.audit.AuditReporter;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.execution.QueryService;
@@ -17,5 +18,9 @@ public record CoordinatorServices(
         SessionMemory.Resources sessionMemory) {
     public ControlPlane getControlPlane() {
         return queries.getControlPlane();
+    }
+
+    public AuditReporter getAuditReporter() {
+        return queries.getAuditReporter();
     }
 }

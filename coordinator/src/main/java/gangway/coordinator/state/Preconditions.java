@@ -142,6 +142,7 @@ public final class Preconditions {
             case CatalogChange.AppendWrite _,
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.LayoutStep _,
+                    CatalogChange.AuditChange _,
                     CatalogChange.TrimHistory _,
                     CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,

@@ -1,6 +1,8 @@
 package gangway.coordinator.state;
 
 import gangway.columnar.SqlError;
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The connection that a session serves. */
 public interface SessionClient {
@@ -15,6 +17,11 @@ public interface SessionClient {
         @Override
         public void disconnectAfterResponse(SqlError error) {}
     };
+
+    /** Returns null for a client within the coordinator, whose statements the query history does not record. */
+    default @Nullable InetAddress findAddress() {
+        return null;
+    }
 
     /** Sends a notice, or a warning if its SQLSTATE is not 00000, at once. Called on the session's thread. */
     void sendNotice(SqlError notice);

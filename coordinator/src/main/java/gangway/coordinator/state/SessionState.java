@@ -10,7 +10,9 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.PriorityRules;
+import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.cluster.WriteVerifier;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
@@ -48,6 +50,7 @@ public final class SessionState {
     private final Transaction transaction;
     private final SessionMemory memory;
     private final RequestIds requestIds;
+    private final StatementRecorder recorder;
     private volatile @Nullable SqlError drainCause;
     private volatile Identity latestIdentity;
     private final AtomicReference<StatementStart> statement =
@@ -73,13 +76,15 @@ public final class SessionState {
         latestIdentity = identity;
         memory =
                 new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
+        recorder = new StatementRecorder(services.getAuditReporter(), this, client.findAddress());
         transaction = new Transaction(
                 services.getControlPlane(),
                 new WriteVerifier(services.queries().getWorkers()),
                 cancellation,
                 memory,
                 settings,
-                catalog -> createAccess(latestIdentity, catalog));
+                catalog -> createAccess(latestIdentity, catalog),
+                recorder::noteChange);
         requestIds = new RequestIds(this, settings.getValue(Setting.REQUEST_ID));
         checkRole(settings);
     }
@@ -102,6 +107,10 @@ public final class SessionState {
 
     public SessionMemory getMemory() {
         return memory;
+    }
+
+    public StatementRecorder getRecorder() {
+        return recorder;
     }
 
     public Transaction getTransaction() {
@@ -153,7 +162,9 @@ public final class SessionState {
         checkTemporarySchema();
         boolean hasSchema = transaction.hasSchemaAfterChanges(temporarySchema, hasCommittedTemporarySchema);
         try {
-            transaction.commit(requestIds.createRecord());
+            RequestRecord request = requestIds.createRecord();
+            transaction.commit(
+                    request, request != null || transaction.hasChanges() ? recorder.prepareCommit() : List.of());
         } catch (SqlException exception) {
             if (hasSchema != hasCommittedTemporarySchema
                     && exception.getError().state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {

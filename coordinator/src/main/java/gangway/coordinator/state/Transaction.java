@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class Transaction {
     private final ControlPlane controlPlane;
     private final SessionMemory.Allocation allocation;
     private final Function<Catalog, AccessControl> accessFactory;
+    private final BiConsumer<CatalogChange, Catalog> changeListener;
     private final ChangeList changes;
     private final TransactionCatalog catalogs;
     private final TransactionSettings settings;
@@ -76,7 +78,9 @@ public final class Transaction {
             Cancellation cancellation,
             SessionMemory memory,
             Settings settings,
-            Function<Catalog, AccessControl> accessFactory) {
+            Function<Catalog, AccessControl> accessFactory,
+            BiConsumer<CatalogChange, Catalog> changeListener) {
+        this.changeListener = changeListener;
         this.accessFactory = accessFactory;
         this.controlPlane = controlPlane;
         this.settings = new TransactionSettings(memory.openAllocation(), settings);
@@ -238,6 +242,7 @@ public final class Transaction {
                 getSettings().requireOutsideSnapshot(before, table);
             }
         }
+        changeListener.accept(change, before);
         catalogs.applyChange(change);
         changes.guardTables(change, committed, before);
         changes.addPreconditions(new Preconditions(accessFactory.apply(before), committed).addChange(change));
@@ -391,8 +396,13 @@ public final class Transaction {
 
     /** Returns once the changes and {@code request} are durable. After an exception the caller must call {@link #fail}. */
     public void commit(@Nullable RequestRecord request) {
+        commit(request, List.of());
+    }
+
+    /** Like the other overload, and commits {@code auditChanges} atomically with the transaction. */
+    public void commit(@Nullable RequestRecord request, List<CatalogChange> auditChanges) {
         if (hasChanges() || request != null) {
-            committer.commitChanges(changes, isSingleStatement(), request);
+            committer.commitChanges(changes, isSingleStatement(), request, auditChanges);
         }
         startNextTransaction();
     }

@@ -1,5 +1,7 @@
 package gangway.coordinator.state;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -26,13 +28,20 @@ record TransactionCommitter(ControlPlane controlPlane, WriteVerifier verifier, C
     private static final Duration MAX_UNVERIFIED_WRITE_AGE = Duration.ofSeconds(1);
 
     /** Returns once the changes and {@code request} are durable. If this throws, {@code changes} has the writes to abort. */
-    void commitChanges(ChangeList changes, boolean isSingleStatement, @Nullable RequestRecord request) {
+    void commitChanges(
+            ChangeList changes,
+            boolean isSingleStatement,
+            @Nullable RequestRecord request,
+            List<CatalogChange> auditChanges) {
         List<ChangeList.Write> writes = changes.listWrites();
         List<CatalogChange> verifiedChanges = verifyChanges(changes.listChanges(isSingleStatement), writes);
         cancellation.throwIfCanceled();
         changes.releaseWrites();
         awaitCommit(
-                new TransactionCommit(verifiedChanges, ChangeList.listWriteIds(writes), request)
+                new TransactionCommit(
+                                ImmutableList.copyOf(Iterables.concat(verifiedChanges, auditChanges)),
+                                ChangeList.listWriteIds(writes),
+                                request)
                         .sendCommit(controlPlane),
                 writes);
     }

@@ -3,6 +3,7 @@ package gangway.coordinator.system;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import gangway.columnar.DataType;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Replica;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines the tables of the schema {@code gangway}. */
 public final class SystemTables {
-    public static final String SCHEMA_NAME = "gangway";
+    public static final String SCHEMA_NAME = AuditSchema.NAME;
 
     private record ReservationRow(ReadResult.Reservation reservation, String worker, int threads) {}
 

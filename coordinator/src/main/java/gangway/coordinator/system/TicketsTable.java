@@ -9,6 +9,7 @@ import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.local.VirtualTable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,16 @@ public final class TicketsTable {
 
     private TicketsTable() {}
 
-    public static VirtualTable<Ticket> createTable(ClusterReader reader) {
-        return new VirtualTable<Ticket>(SystemTables.SCHEMA_NAME, "tickets", request -> readTickets(reader, request))
+    static VirtualTable<Ticket> createTable(ClusterReader reader) {
+        return defineTable(request -> readTickets(reader, request));
+    }
+
+    public static List<VirtualTable.Column<Ticket>> listColumns() {
+        return defineTable(_ -> List.of()).getColumns();
+    }
+
+    private static VirtualTable<Ticket> defineTable(Function<ScanRequest, List<Ticket>> reader) {
+        return new VirtualTable<Ticket>(SystemTables.SCHEMA_NAME, "tickets", reader)
                 .withColumn("ticket_id", DataType.BIGINT, Ticket::ticketId)
                 .withColumn("team", DataType.TEXT, Ticket::team)
                 .withColumn("user_name", DataType.TEXT, Ticket::userName)

@@ -96,8 +96,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         NodeConfig config = hostConfig.createWarmUpConfig("warm-up-coordinator", List.of(cluster.getAddress()));
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
-        SessionStack coordinator =
-                SessionStack.start(config, endpoint, /* clientCredentials= */ null, ResultCache.Options.OFF);
+        SessionStack coordinator = SessionStack.start(
+                config, endpoint, /* clientCredentials= */ null, ResultCache.Options.OFF, /* recordsHistory= */ false);
         resources.register(coordinator::close);
         ControlPlane controlPlane = coordinator.queries().getControlPlane();
         for (TableDefinition table : tables) {

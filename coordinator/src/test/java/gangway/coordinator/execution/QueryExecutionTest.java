@@ -38,7 +38,8 @@ final class QueryExecutionTest {
         NodeConfig config =
                 NodeConfig.createLocal("coordinator", directory, List.of(NodeAddress.parse("127.0.0.1:1")), 0);
         try (RpcEndpoint endpoint = RpcEndpoint.bind(config);
-                QueryService service = new QueryService(config, endpoint, ResultCache.Options.OFF)) {
+                QueryService service =
+                        new QueryService(config, endpoint, ResultCache.Options.OFF, /* recordsHistory= */ false)) {
             ExecutionServices services = readField(service, "services", ExecutionServices.class);
             QuerySpecification specification = QuerySpecification.createPlaceholder(
                     QueryRequest.createSessionless("finance", "user", "", null, "MERGE", /* isDetached= */ true));

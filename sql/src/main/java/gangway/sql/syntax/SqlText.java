@@ -1,6 +1,7 @@
 package gangway.sql.syntax;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -12,10 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** Operations on SQL text that need only the lexer. */
 public final class SqlText {
+    /** Stands for a secret. It is not valid SQL. */
+    public static final String REDACTED_TEXT = "<redacted>";
+
     private static final int MAX_QUOTED_TOKEN_LENGTH = 200;
+    private static final CharMatcher STATEMENT_SEPARATORS =
+            CharMatcher.whitespace().or(CharMatcher.is(';'));
 
     private static final Set<String> PLANNED_KEYWORDS =
             Set.of("select", "with", "values", "table", "insert", "update", "delete", "merge");
@@ -29,12 +36,17 @@ public final class SqlText {
      *
      * @param offset the number of code points before {@code text} in the script
      * @param isQueryOrWrite whether the planner runs it, as opposed to a utility statement such as {@code SELECT INTO}
+     * @param commentedText {@code text} with the comments between its semicolons. The last statement also has those that end the script.
      */
-    public record StatementText(String text, int offset, boolean isQueryOrWrite, int tokenCount) {}
+    public record StatementText(
+            String text, int offset, boolean isQueryOrWrite, int tokenCount, String commentedText) {}
 
     /** Splits {@code script} at semicolons, and omits empty statements. Throws 42601 for an unterminated token. */
     public static List<StatementText> splitStatements(String script) {
         List<StatementText> statements = new ArrayList<>(1);
+        int sectionStart = 0;
+        int lastSectionStart = 0;
+        int lastSectionEnd = 0;
         Lexer lexer = new Lexer(script);
         for (Kind kind = lexer.scanToken(); kind != Kind.END; kind = lexer.scanToken()) {
             int start = lexer.getStart();
@@ -55,13 +67,29 @@ public final class SqlText {
                 tokenCount++;
                 kind = lexer.scanToken();
             }
+            int sectionEnd = kind == Kind.END ? script.length() : lexer.getStart();
             if (end > start) {
+                String text = script.substring(start, end);
+                String section = script.substring(sectionStart, sectionEnd).strip();
                 statements.add(new StatementText(
-                        script.substring(start, end),
+                        text,
                         offset,
                         PLANNED_KEYWORDS.contains(firstKeyword) && !isSelectInto,
-                        tokenCount));
+                        tokenCount,
+                        section.length() == text.length() ? text : section));
+                lastSectionStart = sectionStart;
+                lastSectionEnd = sectionEnd;
             }
+            sectionStart = sectionEnd + 1;
+        }
+        if (!statements.isEmpty() && !STATEMENT_SEPARATORS.matchesAllOf(script.substring(lastSectionEnd))) {
+            StatementText last = statements.removeLast();
+            statements.add(new StatementText(
+                    last.text(),
+                    last.offset(),
+                    last.isQueryOrWrite(),
+                    last.tokenCount(),
+                    script.substring(lastSectionStart).strip()));
         }
         return statements;
     }
@@ -97,17 +125,30 @@ public final class SqlText {
 
     /** Returns {@code sql} with a question mark for each string and number, and a space for each run of comments. */
     public static String redactLiterals(String sql) {
+        return replaceTokens(sql, "?", (kind, _) -> kind == Kind.STRING || kind == Kind.NUMBER);
+    }
+
+    /** Returns {@code sql} without the string after each word {@code PASSWORD}, and with a space for each run of comments. */
+    public static String redactPasswords(String sql) {
+        return replaceTokens(
+                sql,
+                REDACTED_TEXT,
+                (kind, previous) -> kind == Kind.STRING && Ascii.equalsIgnoreCase(previous, "password"));
+    }
+
+    /** {@code isReplaced} gets the kind of a token, and the text of the token before it. */
+    private static String replaceTokens(String sql, String replacement, BiPredicate<Kind, String> isReplaced) {
         StringBuilder redacted = new StringBuilder();
+        String previousToken = "";
         int copiedLength = 0;
         Lexer lexer = new Lexer(sql);
         for (Kind kind = lexer.scanToken(); kind != Kind.END; kind = lexer.scanToken()) {
             String separator = sql.substring(copiedLength, lexer.getStart());
             copiedLength = lexer.getEnd();
+            String token = sql.substring(lexer.getStart(), copiedLength);
             redacted.append(separator.isBlank() ? separator : " ")
-                    .append(
-                            kind == Kind.STRING || kind == Kind.NUMBER
-                                    ? "?"
-                                    : sql.substring(lexer.getStart(), copiedLength));
+                    .append(isReplaced.test(kind, previousToken) ? replacement : token);
+            previousToken = token;
         }
         return redacted.toString();
     }

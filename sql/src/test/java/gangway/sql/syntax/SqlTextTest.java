@@ -12,8 +12,21 @@ final class SqlTextTest {
     void splitsOnlyAtSemicolonTokens() {
         assertThat(SqlText.splitStatements("; (SELECT ';', $$;$$ \";\") -- ;\n;; /* ; */ Commit"))
                 .containsExactly(
-                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, true, 7),
-                        new StatementText("Commit", 42, false, 1));
+                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, true, 7, "(SELECT ';', $$;$$ \";\") -- ;"),
+                        new StatementText("Commit", 42, false, 1, "/* ; */ Commit"));
+    }
+
+    @Test
+    void lastStatementHasTheCommentsThatEndTheScript() {
+        assertThat(SqlText.splitStatements("/* a */ SELECT 1; SELECT 2; -- b"))
+                .extracting(StatementText::commentedText)
+                .containsExactly("/* a */ SELECT 1", "SELECT 2; -- b");
+    }
+
+    @Test
+    void redactsOnlyPasswords() {
+        assertThat(SqlText.redactPasswords("ALTER USER a PassWord /* x */ $$s$$ VALID UNTIL '2030-01-01'"))
+                .isEqualTo("ALTER USER a PassWord <redacted> VALID UNTIL '2030-01-01'");
     }
 
     @Test

@@ -1,0 +1,120 @@
+package gangway.control.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.audit.AuditRecord;
+import gangway.control.audit.AuditSchema;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.ReadResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The history records that no table has yet, oldest first. A record's position is the number of records before it. The commit that
+ * stores records also removes them here, so each is stored exactly once.
+ */
+public final class AuditOutbox {
+    static final long MAX_TEAM_BYTES = 32 << 20;
+
+    /** Above this size of all teams' records, each team's limit is {@link #GUARANTEED_TEAM_BYTES}. */
+    static final long MAX_SHARED_BYTES = 96 << 20;
+
+    static final long GUARANTEED_TEAM_BYTES = 512 << 10;
+    static final long PAGE_BYTES = 8 << 20;
+
+    /** The replicated fields. */
+    public record Snapshot(long firstPosition, List<AuditRecord> records) {}
+
+    private final Deque<AuditRecord> records = new ArrayDeque<>();
+    private final Map<String, Long> bytesByTeam = new HashMap<>();
+    private long totalBytes;
+    private long firstPosition;
+
+    AuditOutbox(Snapshot snapshot) {
+        firstPosition = snapshot.firstPosition();
+        snapshot.records().forEach(this::addRecord);
+    }
+
+    void addRecord(AuditRecord auditRecord) {
+        records.add(auditRecord);
+        addBytes(auditRecord.getActor().team(), auditRecord.estimateBytes());
+    }
+
+    /** Counts {@code byteCount}, which may be negative, toward the limit of {@code team}. */
+    void addBytes(String team, long byteCount) {
+        totalBytes += byteCount;
+        bytesByTeam.compute(team, (_, previous) -> {
+            long sum = requireNonNullElse(previous, 0L) + byteCount;
+            return sum == 0 ? null : sum;
+        });
+    }
+
+    /** Returns whether the new work of {@code team} must be refused. */
+    boolean isFull(String team) {
+        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit();
+    }
+
+    /** Returns whether even a record that cannot be refused, such as that of a failed statement, has no room. */
+    boolean isOverflowing(String team) {
+        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit() * 3 / 2
+                && (totalBytes > 2 * MAX_SHARED_BYTES || bytesByTeam.getOrDefault(team, 0L) > MAX_TEAM_BYTES * 3 / 2);
+    }
+
+    private long getTeamLimit() {
+        return totalBytes > MAX_SHARED_BYTES ? GUARANTEED_TEAM_BYTES : MAX_TEAM_BYTES;
+    }
+
+    SqlError createFullError(String team) {
+        return new SqlError(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "team \"%s\" has %s bytes of query history that are not yet stored, but the limit is %s"
+                                .formatted(team, bytesByTeam.getOrDefault(team, 0L), getTeamLimit()))
+                .withHint("Retry later. An administrator finds the cause in the tickets of team %s."
+                        .formatted(AuditSchema.TEAM));
+    }
+
+    long getEndPosition() {
+        return firstPosition + records.size();
+    }
+
+    /** Returns the oldest records if {@code includesRecords}, and otherwise only the positions. */
+    ReadResult.AuditRecords readPage(boolean includesRecords) {
+        List<AuditRecord> page = new ArrayList<>();
+        long byteCount = 0;
+        for (Iterator<AuditRecord> iterator = records.iterator();
+                includesRecords && iterator.hasNext() && byteCount < PAGE_BYTES; ) {
+            page.add(iterator.next());
+            byteCount += page.getLast().estimateBytes();
+        }
+        return new ReadResult.AuditRecords(firstPosition, getEndPosition(), page, includesRecords);
+    }
+
+    /** Throws 40001 unless {@code removal} names the oldest records. */
+    void checkRemoval(CatalogChange.RemoveAuditRecords removal) {
+        if (removal.firstPosition() != firstPosition || removal.recordCount() > records.size()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the history records from position %s have already been stored".formatted(removal.firstPosition()));
+        }
+    }
+
+    void removeRecords(int recordCount) {
+        for (int index = 0; index < recordCount; index++) {
+            AuditRecord removed = records.remove();
+            addBytes(removed.getActor().team(), -removed.estimateBytes());
+        }
+        firstPosition += recordCount;
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(firstPosition, List.copyOf(records));
+    }
+}

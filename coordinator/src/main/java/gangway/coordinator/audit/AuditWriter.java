@@ -1,0 +1,202 @@
+package gangway.coordinator.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.audit.AuditRecord;
+import gangway.control.audit.AuditSchema;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ViewDefinition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the managers' history records into their tables, and deletes expired rows. Every coordinator polls, and the managers give the
+ * records to one of them. A commit removes its records from the outbox or fails, so concurrent writers store nothing twice.
+ */
+public final class AuditWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    /** After this many polls without progress, a coordinator writes although the managers prefer another. */
+    private static final int TAKEOVER_POLL_COUNT = 3;
+
+    /** A write continues without a pause while the outbox has at least this many further records. */
+    private static final int BACKLOG_RECORD_COUNT = 1000;
+
+    private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofMinutes(30);
+    private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
+
+    private final CoordinatorServices services;
+    private final SessionDirectory directory;
+    private final ControlPlane controlPlane;
+    private final Duration retention;
+    private final Stopwatch sinceExpiry = Stopwatch.createStarted();
+    private long lastFirstPosition = -1;
+    private int stalledPollCount;
+
+    public AuditWriter(CoordinatorServices services, SessionDirectory directory, Duration retention) {
+        this.services = services;
+        this.directory = directory;
+        this.retention = retention;
+        controlPlane = services.getControlPlane();
+    }
+
+    /** Runs until the thread is interrupted. */
+    public void runPolls() {
+        Blocking.awaitFuture(controlPlane.getRegistration());
+        boolean hasFailed = false;
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                Thread.sleep(POLL_INTERVAL);
+                storeRecords();
+                hasFailed = false;
+            } catch (InterruptedException _) {
+                return;
+            } catch (RuntimeException exception) {
+                if (!hasFailed) {
+                    SqlError error = SqlError.fromThrowable(exception);
+                    LOG.atWarn()
+                            .setCause(error.state() == SqlState.INTERNAL_ERROR ? exception : null)
+                            .log("The write of the query history will be repeated: {}", error.message());
+                }
+                hasFailed = true;
+            }
+        }
+    }
+
+    private void storeRecords() {
+        ReadResult.AuditRecords page;
+        do {
+            page = Blocking.awaitFuture(controlPlane.readState(
+                    new ReadRequest.ListAuditRecords(
+                            controlPlane.getCoordinatorName(), stalledPollCount >= TAKEOVER_POLL_COUNT),
+                    ReadResult.AuditRecords.class));
+            boolean isEmpty = page.firstPosition() == page.endPosition();
+            stalledPollCount = !isEmpty && page.firstPosition() == lastFirstPosition ? stalledPollCount + 1 : 0;
+            lastFirstPosition = isEmpty ? -1 : page.firstPosition();
+            if (!page.records().isEmpty()) {
+                storePage(page);
+            }
+        } while (page.isWriter()
+                && page.endPosition() - page.firstPosition() - page.records().size() >= BACKLOG_RECORD_COUNT);
+        if (page.isWriter()
+                && sinceExpiry.elapsed().compareTo(Comparators.min(retention.dividedBy(2), MAX_EXPIRY_INTERVAL)) > 0) {
+            sinceExpiry.reset().start();
+            deleteExpiredRows();
+        }
+    }
+
+    private void storePage(ReadResult.AuditRecords page) {
+        createMissingTables(services, directory);
+        Map<Long, AuditRecord.StatementRecord> statementsById = new LinkedHashMap<>();
+        Set<Long> replacedIds = new TreeSet<>();
+        for (AuditRecord.StatementRecord statement :
+                Iterables.filter(page.records(), AuditRecord.StatementRecord.class)) {
+            statementsById.put(statement.statementId(), statement);
+            if (statement.isReplacement()) {
+                replacedIds.add(statement.statementId());
+            }
+        }
+        try (InternalSession session = openSession(services, directory)) {
+            if (!replacedIds.isEmpty()) {
+                var _ = session.runWrite("DELETE FROM gangway.stored_statements WHERE statement_id IN (%s)"
+                        .formatted(Joiner.on(", ").join(replacedIds)));
+            }
+            session.insertRows(AuditTables.STATEMENTS, List.copyOf(statementsById.values()));
+            session.insertRows(
+                    AuditTables.LOGINS,
+                    ImmutableList.copyOf(Iterables.filter(page.records(), AuditRecord.LoginRecord.class)));
+            session.commit(List.of(new CatalogChange.RemoveAuditRecords(
+                    page.firstPosition(), page.records().size())));
+        }
+    }
+
+    private void deleteExpiredRows() {
+        if (!listMissingNames(controlPlane.getCatalog()).isEmpty()) {
+            return;
+        }
+        // The managers' clock bounds the time, so that one coordinator's wrong clock deletes nothing.
+        long nowMillis = Math.min(
+                System.currentTimeMillis(),
+                controlPlane.getCatalog().history().clock().timeMicros() / 1000);
+        Instant horizon = Instant.ofEpochMilli(Math.max(0, nowMillis - retention.toMillis()));
+        try (InternalSession session = openSession(services, directory)) {
+            var _ = session.runWrite(
+                    "DELETE FROM gangway.stored_statements WHERE submitted_at < '%s'".formatted(horizon));
+            var _ = session.runWrite("DELETE FROM gangway.stored_logins WHERE logged_at < '%s'".formatted(horizon));
+            session.commit(List.of());
+        }
+    }
+
+    /** Creates the history's team, tables and views, unless they exist. A concurrent creation makes it throw. */
+    public static void createMissingTables(CoordinatorServices services, SessionDirectory directory) {
+        ControlPlane controlPlane = services.getControlPlane();
+        if (!services.getAuditReporter().isEnabled()
+                || listMissingNames(controlPlane.getCatalog()).isEmpty()) {
+            return;
+        }
+        Blocking.awaitFuture(controlPlane.commitTransaction(
+                List.of(new CatalogChange.CreateTeam(AuditSchema.TEAM, TEAM_OPTIONS, true)), List.of()));
+        try (InternalSession session = openSession(services, directory)) {
+            Transaction transaction = session.getState().getTransaction();
+            if (!transaction.getCatalog().hasSchema(AuditSchema.NAME)) {
+                transaction.addChange(new CatalogChange.CreateSchema(AuditSchema.NAME, AuditSchema.TEAM));
+            }
+            for (QualifiedName name : listMissingNames(transaction.getCatalog())) {
+                session.runSchemaStatement(
+                        requireNonNull(AuditTables.listDefinitions().get(name)));
+                if (transaction.getCatalog().findRelation(name) instanceof ViewDefinition view) {
+                    transaction.addChange(new CatalogChange.AlterRelationAttributes(
+                            view.id(),
+                            new AttributeChange.GrantPrivileges(ObjectAttributes.PUBLIC, Set.of(Privilege.SELECT))));
+                }
+            }
+            session.commit(List.of());
+        }
+    }
+
+    private static List<QualifiedName> listMissingNames(Catalog catalog) {
+        return AuditTables.listDefinitions().keySet().stream()
+                .filter(name -> catalog.findRelation(name) == null)
+                .toList();
+    }
+
+    /** Returns whether {@code error} may be that of a query which came before the first write of the history. */
+    public static boolean concernsMissingTable(SqlError error) {
+        return error.state() == SqlState.UNDEFINED_TABLE
+                && AuditTables.listDefinitions().keySet().stream()
+                        .anyMatch(name -> error.message().contains(name.name()));
+    }
+
+    private static InternalSession openSession(CoordinatorServices services, SessionDirectory directory) {
+        return new InternalSession(services, directory, Map.of(Setting.ROLE.getSqlName(), AuditSchema.TEAM), 0);
+    }
+}

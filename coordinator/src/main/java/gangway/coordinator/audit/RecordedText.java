@@ -1,0 +1,59 @@
+package gangway.coordinator.audit;
+
+import gangway.columnar.SqlError;
+import gangway.sql.syntax.SqlText;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The rules for the texts of the query history. */
+public final class RecordedText {
+    static final int MAX_SQL_LENGTH = 64 << 10;
+    private static final int MAX_MESSAGE_LENGTH = 2048;
+
+    /** The words that precede a secret in Gangway's SQL, or in the dialects from which users may paste a statement. */
+    private static final Pattern SECRET_KEYWORD =
+            Pattern.compile("pass(?:word|wd)|identified|secret|credential|access_key|token", Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern USER_STATEMENT =
+            Pattern.compile("\\b(?:create|alter)\\s+(?:user|role)\\s+\\w*", Pattern.CASE_INSENSITIVE);
+
+    /** The text and the error of a failed statement. */
+    record Failure(String sql, SqlError error) {}
+
+    private RecordedText() {}
+
+    public static String truncateText(String sql) {
+        return truncateText(sql, MAX_SQL_LENGTH);
+    }
+
+    private static String truncateText(String text, int maxLength) {
+        return text.length() <= maxLength
+                ? text
+                : text.substring(0, maxLength - (Character.isLowSurrogate(text.charAt(maxLength)) ? 1 : 0)) + "...";
+    }
+
+    /**
+     * No parser has found the secrets of a text that is invalid or unsupported, so it ends at the first word that may introduce one. The
+     * error loses its message, which can quote any token.
+     */
+    static Failure redactFailure(String sql, SqlError error) {
+        String text = truncateText(sql);
+        int endIndex = Math.min(findEnd(SECRET_KEYWORD, text), findEnd(USER_STATEMENT, text));
+        return endIndex == Integer.MAX_VALUE
+                ? new Failure(text, truncateError(error))
+                : new Failure(
+                        text.substring(0, endIndex) + " " + SqlText.REDACTED_TEXT,
+                        new SqlError(
+                                error.state(),
+                                "the message is not recorded, because the statement may contain a secret"));
+    }
+
+    static SqlError truncateError(SqlError error) {
+        return new SqlError(error.state(), truncateText(error.message(), MAX_MESSAGE_LENGTH));
+    }
+
+    private static int findEnd(Pattern pattern, String text) {
+        Matcher matcher = pattern.matcher(text);
+        return matcher.find() ? matcher.end() : Integer.MAX_VALUE;
+    }
+}

@@ -1,0 +1,367 @@
+package gangway.coordinator.audit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.audit.StatementDetails;
+import gangway.control.audit.StatementReport;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
+import gangway.planner.PreparedQuery;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports each statement of one session once, however many tickets it has. A statement is current until the next one starts or its
+ * request ends. One that changes something is then held until its transaction ends, and its report travels in the commit.
+ *
+ * <p>The session's thread makes all calls but {@link #noteQuery}, which a grant may make while that thread waits.
+ */
+public final class StatementRecorder {
+    /** From this number of held statements, buffered inserts share a record even if their texts differ. */
+    private static final int MAX_SEPARATE_INSERT_COUNT = 32;
+
+    private static final String INSERT_TAG_PREFIX = "INSERT 0 ";
+    private static final SqlError ROLLED_BACK =
+            new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back");
+
+    private final AuditReporter reporter;
+    private final SessionState session;
+    private final @Nullable InetAddress clientAddress;
+    private final List<RecordedStatement> heldStatements = new ArrayList<>();
+
+    /** By table, the latest record of buffered inserts, and the first whose rows have no ticket yet. */
+    private final Map<String, RecordedStatement> latestBatches = new HashMap<>();
+
+    private final Map<String, RecordedStatement> unflushedBatches = new HashMap<>();
+    private volatile @Nullable RecordedStatement current;
+
+    /** The recorder does nothing if {@code clientAddress} is null. */
+    public StatementRecorder(AuditReporter reporter, SessionState session, @Nullable InetAddress clientAddress) {
+        this.reporter = reporter;
+        this.session = session;
+        this.clientAddress = reporter.isEnabled() ? clientAddress : null;
+    }
+
+    /** Makes {@code sql} current. Unless it runs or fails, as after a mere Parse or Bind message, it leaves no record. */
+    public void startStatement(String sql, boolean isParsed) {
+        if (clientAddress != null) {
+            finishStatement();
+            current = new RecordedStatement(
+                    reporter.allocateKey(),
+                    sql,
+                    isParsed,
+                    session.getTransaction().getSavepointId());
+        }
+    }
+
+    /** Precedes a further fetch from a portal that has started. If that is not the current statement, its ticket has any failure. */
+    public void resumeStatement(String sql) {
+        RecordedStatement statement = current;
+        if (statement != null && !statement.sql.equals(sql)) {
+            finishStatement();
+        }
+    }
+
+    /** Reports the start of the current statement, so that the history has it even if the coordinator is lost while it runs. */
+    public void markSensitive() {
+        RecordedStatement statement = current;
+        if (statement != null && !statement.isSensitive) {
+            statement.isSensitive = true;
+            statement.sentDetails = describeStatement(statement);
+            reporter.sendReport(new StatementReport(statement.key, statement.sentDetails, null));
+        }
+    }
+
+    /** Notes the relations of a query or write, before its privileges are checked. */
+    public void noteQuery(CatalogView view, PreparedQuery query) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            synchronized (statement) {
+                statement.tablesRead.addAll(listTablesRead(view, query));
+                statement.tablesWritten.addAll(listTablesWritten(query));
+            }
+        }
+    }
+
+    public void noteWrittenRelation(QualifiedName name) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            synchronized (statement) {
+                statement.tablesWritten.add(name.toString());
+            }
+        }
+    }
+
+    /** Notes a change that the current statement adds to its transaction, whose catalog is {@code before}. */
+    public void noteChange(CatalogChange change, Catalog before) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            statement.isTransactional = true;
+            QualifiedName name = findChangedName(change, before);
+            if (name != null) {
+                noteWrittenRelation(name);
+            }
+        }
+    }
+
+    public static @Nullable QualifiedName findChangedName(CatalogChange change, Catalog before) {
+        Relation relation = switch (change) {
+            case CatalogChange.CreateTable create -> create.definition();
+            case CatalogChange.CreateView create -> create.definition();
+            case CatalogChange.UndropTable undrop -> undrop.creation().definition();
+            case CatalogChange.AlterTable alter ->
+                before.findRelation(alter.definition().id());
+            case CatalogChange.AlterView alter ->
+                before.findRelation(alter.definition().id());
+            case CatalogChange.DropRelation drop -> before.findRelation(drop.relationId());
+            case CatalogChange.TruncateTable truncate -> before.findRelation(truncate.tableId());
+            case CatalogChange.AlterRelationAttributes alter -> before.findRelation(alter.relationId());
+            default -> null;
+        };
+        return relation == null ? null : relation.name();
+    }
+
+    public static List<String> listTablesRead(CatalogView view, PreparedQuery query) {
+        return view.expandViews(query.getReadRelations())
+                .filter(relation -> !(relation instanceof VirtualTableDefinition))
+                .transform(relation -> relation.name().toString())
+                .toSortedList(Comparator.naturalOrder());
+    }
+
+    public static List<String> listTablesWritten(PreparedQuery query) {
+        PreparedQuery.WriteTarget target = query.findWriteTarget();
+        return target == null ? List.of() : List.of(target.table().name().toString());
+    }
+
+    /**
+     * Returns {@code request} as a ticket of the current statement.
+     *
+     * @param inputTable the table if the ticket writes rows from the coordinator. It then belongs to the inserts that buffered them, if any.
+     */
+    public QueryRequest describeTicket(QueryRequest request, @Nullable TableDefinition inputTable) {
+        RecordedStatement batch = inputTable == null
+                ? null
+                : unflushedBatches.remove(inputTable.name().toString());
+        RecordedStatement statement = batch != null ? batch : current;
+        if (statement == null) {
+            return request;
+        }
+        statement.hasTicket = true;
+        statement.isTransactional |= request.isWrite();
+        statement.sentDetails = describeStatement(statement);
+        statement.isDelivered = () -> false;
+        return request.withDetails(statement.sentDetails);
+    }
+
+    /** Lets the report of the end omit the details if {@code ticketId} shows that the managers have accepted {@code request}. */
+    public void trackSubmission(QueryRequest request, CompletableFuture<Long> ticketId) {
+        RecordedStatement statement = current;
+        // With a request id, the statement may have joined the ticket of another.
+        if (statement != null
+                && request.details() != null
+                && request.details().key() == statement.key
+                && request.requestId() == null) {
+            statement.isDelivered = () -> ticketId.state() == Future.State.SUCCESS;
+        }
+    }
+
+    /** The current statement has returned its result. {@code commandTag} is null if that has rows or awaits them. */
+    public void markExecuted(@Nullable String commandTag) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            statement.identity = session.getLatestIdentity();
+            if (!statement.hasTicket && commandTag != null && commandTag.startsWith(INSERT_TAG_PREFIX)) {
+                statement.bufferedRowCount = Long.parseLong(commandTag.substring(INSERT_TAG_PREFIX.length()));
+                statement.isTransactional = true;
+            }
+        }
+    }
+
+    /** Ends the current statement, for which the coordinator has seen no error. */
+    public void finishStatement() {
+        RecordedStatement statement = current;
+        current = null;
+        if (statement == null || !statement.isRecorded()) {
+            return;
+        }
+        if (!statement.isTransactional) {
+            reportEnd(statement, statement.isExecuted() ? null : ROLLED_BACK, statement.isSensitive);
+        } else if (statement.bufferedRowCount == null || statement.tablesWritten.size() != 1) {
+            heldStatements.add(statement);
+        } else {
+            holdInsert(statement, statement.bufferedRowCount);
+        }
+    }
+
+    private void holdInsert(RecordedStatement insert, long rowCount) {
+        String table = Iterables.getOnlyElement(insert.tablesWritten);
+        RecordedStatement batch = latestBatches.get(table);
+        if (batch != null
+                && !insert.hasTicket
+                && batch.savepointId == insert.savepointId
+                && Objects.equals(batch.identity, insert.identity)
+                && batch.tablesRead.equals(insert.tablesRead)
+                && (heldStatements.size() >= MAX_SEPARATE_INSERT_COUNT || batch.sql.equals(insert.sql))) {
+            batch.statementCount++;
+            batch.bufferedRowCount = requireNonNull(batch.bufferedRowCount) + rowCount;
+        } else {
+            batch = insert;
+            heldStatements.add(batch);
+            latestBatches.put(table, batch);
+        }
+        if (rowCount > 0 && !insert.hasTicket) {
+            unflushedBatches.putIfAbsent(table, batch);
+        }
+    }
+
+    /** Ends the current statement with the error that its client gets, and the held ones that this failure undoes. */
+    public void failStatement(SqlError error) {
+        RecordedStatement statement = current;
+        current = null;
+        rollBack(error);
+        if (statement != null && error.state() != SqlState.IN_FAILED_SQL_TRANSACTION) {
+            SqlError recordedError = RecordedText.truncateError(error);
+            if (!statement.isParsed || error.state() == SqlState.SYNTAX_ERROR) {
+                RecordedText.Failure failure = RecordedText.redactFailure(statement.sql, error);
+                statement.sql = failure.sql();
+                recordedError = failure.error();
+            }
+            reportEnd(
+                    statement,
+                    recordedError,
+                    error.state() == SqlState.INSUFFICIENT_PRIVILEGE
+                            || error.state() == SqlState.READ_ONLY_SQL_TRANSACTION);
+        }
+    }
+
+    /** Ends the held statements since the transaction's innermost savepoint, or all of them if {@code isWholeTransaction}. */
+    public void recordRollback(boolean isWholeTransaction) {
+        RecordedStatement statement = current;
+        if (statement != null && statement.isTransactional) {
+            finishStatement();
+        }
+        rollBack(isWholeTransaction ? 0 : session.getTransaction().getSavepointId(), ROLLED_BACK);
+    }
+
+    private void rollBack(SqlError cause) {
+        // The message of another statement's failure is not for this record.
+        rollBack(session.getTransaction().getSavepointId(), new SqlError(cause.state(), "the commit has failed"));
+    }
+
+    private void rollBack(long firstSavepointId, SqlError commitError) {
+        latestBatches.clear();
+        unflushedBatches.clear();
+        while (!heldStatements.isEmpty() && heldStatements.getLast().savepointId >= firstSavepointId) {
+            RecordedStatement statement = heldStatements.removeLast();
+            reportEnd(statement, statement.isInCommit ? commitError : ROLLED_BACK, /* awaitsManagers= */ false);
+        }
+    }
+
+    /** Returns the change that reports the transaction's statements as succeeded if its commit does. */
+    public List<CatalogChange> prepareCommit() {
+        RecordedStatement last = current;
+        // The only statement of a transaction stays current, because it runs again if the commit conflicts.
+        if (last != null && last.isExecuted() && last.isTransactional && !heldStatements.isEmpty()) {
+            finishStatement();
+        }
+        List<StatementReport> reports = new ArrayList<>();
+        for (RecordedStatement statement : listUncommitted()) {
+            statement.isInCommit = true;
+            reports.add(createReport(statement, null));
+        }
+        return reports.isEmpty() ? List.of() : List.of(new CatalogChange.ReportStatements(reports));
+    }
+
+    /** Ends the transaction's statements, and reports those that were not in its commit. */
+    public void recordCommit() {
+        for (RecordedStatement statement : listUncommitted()) {
+            if (!statement.isInCommit) {
+                reportEnd(statement, null, /* awaitsManagers= */ false);
+            }
+            if (statement.equals(current)) {
+                current = null;
+            }
+        }
+        heldStatements.clear();
+        latestBatches.clear();
+        unflushedBatches.clear();
+    }
+
+    /** Follows a commit that has failed for certain, and so has reported nothing. */
+    public void recordFailedCommit() {
+        listUncommitted().forEach(statement -> statement.isInCommit = false);
+    }
+
+    private List<RecordedStatement> listUncommitted() {
+        RecordedStatement last = current;
+        return last != null && last.isExecuted() && last.isTransactional
+                ? ImmutableList.<RecordedStatement>builder()
+                        .addAll(heldStatements)
+                        .add(last)
+                        .build()
+                : heldStatements;
+    }
+
+    private void reportEnd(RecordedStatement statement, @Nullable SqlError error, boolean awaitsManagers) {
+        StatementReport report = createReport(statement, error);
+        if (statement.isInCommit && error != null && error.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+            // If the commit has succeeded, the managers no longer know the key, and ignore a report without details.
+            report = new StatementReport(report.key(), null, report.end());
+        }
+        if (awaitsManagers) {
+            reporter.sendReport(report);
+            reporter.awaitManagers();
+        } else {
+            reporter.enqueueReport(report);
+        }
+    }
+
+    private StatementReport createReport(RecordedStatement statement, @Nullable SqlError error) {
+        StatementDetails details = describeStatement(statement);
+        return new StatementReport(
+                statement.key,
+                statement.isDelivered.getAsBoolean() && details.equals(statement.sentDetails) ? null : details,
+                new StatementReport.End(error, statement.bufferedRowCount, statement.statementCount));
+    }
+
+    /** The actor stays that of the first details, although the statement may be {@code SET ROLE}. */
+    private StatementDetails describeStatement(RecordedStatement statement) {
+        synchronized (statement) {
+            List<String> tablesRead = List.copyOf(statement.tablesRead);
+            List<String> tablesWritten = List.copyOf(statement.tablesWritten);
+            return statement.sentDetails != null
+                    ? statement.sentDetails.withSql(statement.sql).withTables(tablesRead, tablesWritten)
+                    : new StatementDetails(
+                            statement.key,
+                            requireNonNullElse(statement.identity, session.getLatestIdentity())
+                                    .toActor(requireNonNull(clientAddress)),
+                            session.getSettings().getValue(Setting.APPLICATION_NAME),
+                            session.getProcessId(),
+                            statement.startedAtMillis,
+                            statement.sql,
+                            tablesRead,
+                            tablesWritten);
+        }
+    }
+}
