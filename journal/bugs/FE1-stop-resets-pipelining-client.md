@@ -1,4 +1,4 @@
-# FE1: a planned stop resets the connection of a pipelining client (open)
+# FE1: a planned stop resets the connection of a pipelining client
 
 ## Found by
 
@@ -16,13 +16,17 @@ discard that queue.
 
 ## Fix
 
-None, and none was built. The coordinator would have to read until the client closes, but a termination wakes the session by ending its input.
-An idle client never closes, and Java cannot read the size of the send queue, so every stop would also wait for a timeout.
+Before it sends 57P01, a drained connection waits until the client's machine has acknowledged every earlier byte. The first analysis
+gave up because Java cannot read the send queue, and waiting for the client to close would delay every stop by a timeout. But the transport already calls `setsockopt`
+natively, and `TCP_INFO` has the unsent and unacknowledged counts, so an idle client costs one system call.
+
+`SIOCOUTQ` was not used: it gives the byte count alone, and the wait must also end when the client has reset the connection. The output must stay open during
+the wait, because input after both directions are shut down resets the connection.
 
 ## Test
 
-`SlowReaderStopTest.completesTheResponseOfAClientThatSendsAnotherQuery` is expected to fail.
+`SlowReaderStopTest.completesTheResponseOfAClientThatSendsAnotherQuery`, which was expected to fail before. It now also requires the 57P01.
 
 ## Cost
 
-None.
+A client that does not read its last responses delays a stop for up to `--stop-timeout`, now also if they fit into the coordinator's socket buffer.

@@ -120,7 +120,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
 - [FC1: steady schema changes on an isolated coordinator delay its handover (open)](FC1-steady-commits-prevent-handover.md)
-- [FE1: a planned stop resets the connection of a pipelining client (open)](FE1-stop-resets-pipelining-client.md)
+- [FE1: a planned stop resets the connection of a pipelining client](FE1-stop-resets-pipelining-client.md)
 - [FE2: subqueries that read two equal volatile views in opposite roles were one key](FE2-order-of-volatile-sources.md)
 - [FF1: a volatile operand in a correlated subquery had one value for all outer rows](FF1-volatile-operand-in-a-subquery.md)
 - [FF2: while disks were full, a team's failing writes blocked its reads](FF2-delayed-writes-block-reads.md)

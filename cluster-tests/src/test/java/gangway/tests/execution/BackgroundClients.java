@@ -12,8 +12,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Clients that repeat a step until this object is closed. Closing rethrows the failure of any client. */
-final class BackgroundClients implements AutoCloseable {
-    interface Step {
+public final class BackgroundClients implements AutoCloseable {
+    public interface Step {
         void run(int clientIndex) throws Exception;
     }
 
@@ -21,7 +21,7 @@ final class BackgroundClients implements AutoCloseable {
     private final AtomicLong stepCount = new AtomicLong();
     private volatile boolean isClosed;
 
-    BackgroundClients(int clientCount, Step step) {
+    public BackgroundClients(int clientCount, Step step) {
         for (int index = 0; index < clientCount; index++) {
             int clientIndex = index;
             clients.add(startTask(() -> {
@@ -40,7 +40,7 @@ final class BackgroundClients implements AutoCloseable {
         return task;
     }
 
-    void waitForSteps(int additionalCount) {
+    public void waitForSteps(int additionalCount) {
         long expectedCount = stepCount.get() + additionalCount;
         waitUntilAsserted(() -> assertThat(stepCount).hasValueGreaterThanOrEqualTo(expectedCount));
     }

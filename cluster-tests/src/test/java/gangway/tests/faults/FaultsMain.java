@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             RackPeakCommand.class,
             RepairTrafficCommand.class,
             CongestionCommand.class,
+            UpgradeFaultsCommand.class,
             SoakCommand.class,
             RecordCommand.class,
             CheckCommand.class

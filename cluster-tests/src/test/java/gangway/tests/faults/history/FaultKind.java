@@ -3,6 +3,8 @@ package gangway.tests.faults.history;
 /** What happens to the nodes of a fault. */
 public enum FaultKind {
     KILL,
+    /** SIGTERM, and a start after the exit. */
+    PLANNED_RESTART,
     PAUSE,
     /** No packet passes between a node and any other. Clients still reach it, as in every partition. */
     PARTITION,

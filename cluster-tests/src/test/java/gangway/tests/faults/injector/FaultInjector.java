@@ -44,6 +44,10 @@ final class FaultInjector {
         long startMillis = System.currentTimeMillis();
         switch (fault.kind()) {
             case KILL -> restartNodes(fault, _ -> {});
+            case PLANNED_RESTART -> {
+                applyToNodes(fault, NodeProcess::stopProcess);
+                restartNodes(fault, _ -> {});
+            }
             case PAUSE -> holdFault(fault, node -> node.sendSignal("STOP"), node -> node.sendSignal("CONT"));
             case WIPED_DISK -> restartNodes(fault, disks::wipeDisk);
             case STALE_DISK -> restartNodes(fault, disks::restoreImage);

@@ -5,6 +5,7 @@ import gangway.tests.faults.history.Event;
 import gangway.tests.faults.history.FaultKind;
 import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.injector.FaultInjector.PlannedFault;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,6 +106,46 @@ public final class FaultSchedule {
         }
         runRound(List.of(planFault(FaultKind.WIPED_DISK, workers, 0, BEYOND_REPAIR)));
         racks.awaitPlacement(3);
+    }
+
+    /** Upgrades to the installation in {@code nextHome}, returns to this build, upgrades again and finalizes, all beside random faults. */
+    public void runUpgrade(Path nextHome, int nextVersion) throws Exception {
+        restartWithInstallation(nextHome, nextHome.resolve("lib"));
+        restartWithInstallation(ProcessCluster.HOME, ProcessCluster.HOME.resolve("cli/target/lib"));
+        restartWithInstallation(nextHome, nextHome.resolve("lib"));
+        runBesideFaults(
+                List.of(planFault(FaultKind.KILL, List.of(cluster.findLeader()), random.nextInt(100), Duration.ZERO)),
+                "ALTER CLUSTER FINALIZE UPGRADE");
+        cluster.awaitValue("SELECT 1 FROM gangway.nodes WHERE cluster_version = " + nextVersion);
+        runRound(List.of(planFault(FaultKind.KILL, cluster.listNodes(), 0, Duration.ZERO)));
+        runRandomFaults(cluster.listNodes().size());
+    }
+
+    private void restartWithInstallation(Path home, Path libraryDirectory) throws Exception {
+        List<NodeProcess> nodes = new ArrayList<>(cluster.listNodes());
+        Collections.shuffle(nodes, random);
+        for (NodeProcess node : nodes) {
+            node.setInstallation(home, libraryDirectory);
+            PlannedFault restart = planFault(FaultKind.PLANNED_RESTART, List.of(node), 0, Duration.ZERO);
+            runRound(Stream.concat(
+                            Stream.of(restart),
+                            drawNodeFaults().stream()
+                                    .filter(fault -> canOverlap(fault, restart))
+                                    .limit(1))
+                    .toList());
+        }
+    }
+
+    /** Repeats {@code sql} until it succeeds. */
+    private void runBesideFaults(List<PlannedFault> faults, String sql) throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> statement = executor.submit(() -> {
+                cluster.awaitSuccess(sql);
+                return null;
+            });
+            runRound(faults);
+            statement.get();
+        }
     }
 
     /** Waits for a running grant that its team's {@code max_run_time} will not end within the lease. */

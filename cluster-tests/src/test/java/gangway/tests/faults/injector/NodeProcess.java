@@ -3,6 +3,7 @@ package gangway.tests.faults.injector;
 import static gangway.tests.faults.injector.Commands.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import gangway.cli.cluster.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,6 +68,19 @@ public final class NodeProcess {
             }
             Thread.sleep(50);
         }
+    }
+
+    /** Sends SIGTERM, and waits for the exit. */
+    void stopProcess() {
+        process.destroy();
+        process.onExit().join();
+    }
+
+    /** Applies from the next start on. */
+    void setInstallation(Path home, Path libraryDirectory) {
+        int index = Iterables.indexOf(command, word -> word.endsWith("/bin/run-node"));
+        command.set(index, home.resolve("bin/run-node").toString());
+        command.set(index + 1, libraryDirectory.toString());
     }
 
     public void killProcess() {

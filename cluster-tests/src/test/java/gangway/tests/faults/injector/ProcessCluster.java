@@ -115,14 +115,31 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Repeats {@code sql} until it returns a row, and returns that row's first value. */
     public String awaitValue(String sql) throws SQLException, InterruptedException {
+        return repeatStatement(sql, statement -> {
+            ResultSet rows = statement.executeQuery(sql);
+            return rows.next() ? rows.getString(1) : null;
+        });
+    }
+
+    /** Repeats {@code sql} until it succeeds. */
+    void awaitSuccess(String sql) throws SQLException, InterruptedException {
+        repeatStatement(sql, statement -> Boolean.toString(statement.execute(sql)));
+    }
+
+    private interface Attempt {
+        /** Returns null if the statement must be repeated. */
+        String run(Statement statement) throws SQLException;
+    }
+
+    private String repeatStatement(String sql, Attempt action) throws SQLException, InterruptedException {
         long deadlineNanos = System.nanoTime() + QUERY_TIMEOUT.toNanos();
         SQLException lastError = null;
         for (int attempt = 0; System.nanoTime() < deadlineNanos; attempt++) {
             try (Connection connection = endpoints.openConnection(attempt % COORDINATOR_COUNT, "admin");
-                    Statement statement = connection.createStatement();
-                    ResultSet rows = statement.executeQuery(sql)) {
-                if (rows.next()) {
-                    return rows.getString(1);
+                    Statement statement = connection.createStatement()) {
+                String value = action.run(statement);
+                if (value != null) {
+                    return value;
                 }
             } catch (SQLException exception) {
                 lastError = exception;
