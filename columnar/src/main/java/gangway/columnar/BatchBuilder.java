@@ -43,6 +43,13 @@ public class BatchBuilder {
         rowCount++;
     }
 
+    /** Grows the buffers in one step to {@code capacity} rows like the present ones, of which there must be some, with at most {@code maxTextBytes} for each column. */
+    public void reserveCapacity(int capacity, int maxTextBytes) {
+        for (ColumnBuffer column : columns) {
+            column.reserveCapacity(capacity, maxTextBytes);
+        }
+    }
+
     public int getRowCount() {
         return rowCount;
     }
@@ -64,7 +71,7 @@ public class BatchBuilder {
         return sharedBytes;
     }
 
-    protected long getTextBytes() {
+    public long getTextBytes() {
         long textBytes = 0;
         for (ColumnBuffer column : columns) {
             textBytes += column.getTextBytes();

@@ -106,6 +106,15 @@ public final class ColumnBuffer {
         rowCount += count;
     }
 
+    void reserveCapacity(int capacity, int maxTextBytes) {
+        if (lastDictionary == null) {
+            values.reserveRows(capacity - rowCount);
+            values.reserveBytes((int) Math.min(maxTextBytes, (long) getTextBytes() * capacity / rowCount));
+        } else {
+            reserveCodes(capacity - rowCount);
+        }
+    }
+
     /** Appends a boxed value to a buffer that keeps no dictionary. */
     void appendValue(@Nullable Object value) {
         checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");

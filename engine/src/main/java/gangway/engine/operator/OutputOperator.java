@@ -24,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of a task to the driver's sink, in order for each receiver. */
+/** Writes the rows of a task to the driver's sink, in order for each receiver unless they are hashed to many. */
 public final class OutputOperator implements Operator {
     /** The bytes that all channels together buffer, so that a driver's memory does not grow with the cluster. */
     private static final int BUFFERED_BYTES = 2 << 20;
@@ -45,6 +45,8 @@ public final class OutputOperator implements Operator {
     /** If only hot keys change their partition, few of the channels get rows. */
     private int openChannelCount;
 
+    private final boolean usesShuffleBuffer;
+    private @Nullable ShuffleBuffer shuffleBuffer;
     private int[] channelIndexes = {};
     private int[] hotRows = {};
 
@@ -72,6 +74,8 @@ public final class OutputOperator implements Operator {
         Arrays.setAll(channelByPartition, partition -> Arrays.binarySearch(workerByChannel, receivers[partition]));
         channels = new OutputChannel[workerByChannel.length];
         router = new RowRouter(channels.length);
+        usesShuffleBuffer =
+                partitioning instanceof Partitioning.Hash && channels.length > ShuffleBuffer.MIN_RECEIVER_COUNT;
         hasher = new KeyHasher(types, Ints.toArray(partitioning.keyColumns()));
         spreadRouter = partitioning instanceof Partitioning.Spread spread
                 ? new SpreadRouter(types, spread, channelByPartition)
@@ -87,7 +91,7 @@ public final class OutputOperator implements Operator {
             case Partitioning.Result _, Partitioning.Broadcast _ ->
                 getChannel(0).appendRows(batch, null, 0, batch.rowCount());
         }
-        long retainedBytes = 0;
+        long retainedBytes = shuffleBuffer == null ? 0 : shuffleBuffer.getRetainedBytes();
         for (OutputChannel channel : channels) {
             retainedBytes += channel == null ? 0 : channel.getRetainedBytes();
         }
@@ -111,6 +115,10 @@ public final class OutputOperator implements Operator {
 
     /** Sends the buffered rows, and frees their buffers. */
     private void releaseChannels() {
+        if (shuffleBuffer != null) {
+            shuffleBuffer.sendRows();
+            shuffleBuffer = null;
+        }
         for (OutputChannel channel : channels) {
             if (channel != null) {
                 channel.flushRows();
@@ -131,7 +139,14 @@ public final class OutputOperator implements Operator {
         } else if (spreadRouter != null) {
             spreadRouter.routeHotKeys(batch, hashes, channelIndexes, this::getChannel);
         }
-        appendToChannels(batch);
+        if (usesShuffleBuffer) {
+            if (shuffleBuffer == null) {
+                shuffleBuffer = new ShuffleBuffer(types, sink, workerByChannel);
+            }
+            shuffleBuffer.appendBatch(batch, channelIndexes);
+        } else {
+            appendToChannels(batch);
+        }
     }
 
     /** Sends the rows with hot keys to all workers or to a random one, and excludes them from the routing by hash. */

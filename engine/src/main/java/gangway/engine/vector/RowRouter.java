@@ -1,5 +1,6 @@
 package gangway.engine.vector;
 
+import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.simd.SelectionLoops;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ public final class RowRouter {
 
     /** Returns the row indexes ordered by destination, and in their original order within each destination. */
     public int[] groupRows(int[] destinations, int rowCount) {
-        if (endOffsets.length > MAX_SELECTED_DESTINATION_COUNT) {
+        if (endOffsets.length > MAX_SELECTED_DESTINATION_COUNT || rowCount > Batch.MAX_ROW_COUNT) {
             return sortByCounting(destinations, rowCount);
         }
         selection = Buffers.ensureCapacity(selection, 2 * rowCount);
