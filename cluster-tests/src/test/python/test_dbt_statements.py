@@ -67,3 +67,24 @@ def test_grants_are_listed(run_sql, schema):
         select grantee, privilege_type from "gangway".INFORMATION_SCHEMA.role_table_grants
         where grantor = current_role and grantee != current_role and table_schema = '{schema}'
     """) == [("admin", "SELECT")]
+
+
+def test_pre_hook_chooses_the_distribution_key_of_one_model(run_sql):
+    run_sql("""
+        set local gangway.distributed_by = 'id';
+        create table keyed as (select 1 as id, 'a' as state);
+        create materialized view if not exists "keyed_view" as select * from keyed;
+    """)
+    run_sql("create table unkeyed as (select 'a' as state)")
+    assert run_sql("""
+        select relname, 'distributed_by=id' = any (reloptions) from pg_class
+        where relnamespace = current_schema::regnamespace order by 1
+    """) == [("keyed", True), ("keyed_view", True), ("unkeyed", False)]
+    with pytest.raises(psycopg2.errors.UndefinedColumn):
+        run_sql("set local gangway.distributed_by = 'missing'; create table failed as (select 1 as id)")
+
+
+def test_function_is_called_with_its_database(run_sql, schema):
+    name = f'"gangway"."{schema}"."add_tax"'
+    run_sql(f"create or replace function {name} (amount numeric) returns numeric language sql as $$ select amount * 2 $$")
+    assert run_sql(f"select {name}(3), 'add_tax'::regproc::text") == [(6, "add_tax")]

@@ -52,6 +52,11 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         CREATE TABLE ports (code text) DISTRIBUTED REPLICATED;
         CREATE VIEW cheap_lanes AS SELECT id FROM lanes WHERE rate < 5;
         COMMENT ON COLUMN lanes.rate IS 'Per tonne';
+        CREATE FUNCTION add_tax(amount numeric, percent numeric DEFAULT 19) RETURNS numeric
+            LANGUAGE sql STRICT IMMUTABLE AS 'SELECT amount * (1 + percent / 100)';
+        CREATE FUNCTION list_lanes(text) RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT id FROM lanes WHERE "Origin" = $1';
+        REVOKE EXECUTE ON FUNCTION list_lanes(text) FROM PUBLIC;
+        CREATE MATERIALIZED VIEW gross_rates AS SELECT id, add_tax(rate) FROM lanes DISTRIBUTED BY (id);
         GRANT SELECT ON lanes TO PUBLIC
     """)
     dump = dump_schema()
@@ -64,6 +69,9 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         "rate < 5",
         "Per tonne",
         "TO PUBLIC",
+        "percent numeric DEFAULT 19",
+        "list_lanes(text) FROM PUBLIC",
+        f"MATERIALIZED VIEW {schema}.gross_rates",
     ]:
         assert text in dump
 

@@ -13,7 +13,7 @@ import java.util.List;
  * @param valueBytes the total size of the non-null values in memory
  * @param minimum the least finite value of a number, or of a date or time in its {@link TypeKind} unit; greater than
  *     {@code maximum} if there is none
- * @param distinctSketch the registers of a HyperLogLog sketch over {@link KeyHash}
+ * @param distinctSketch the registers of a {@link HyperLogLog} sketch
  */
 public record ColumnStatistics(
         long nullCount,
@@ -34,10 +34,8 @@ public record ColumnStatistics(
 
     /** Returns the statistics of the rows of both summaries. */
     public ColumnStatistics merge(ColumnStatistics other) {
-        byte[] registers = new byte[REGISTER_COUNT];
-        for (int index = 0; index < REGISTER_COUNT; index++) {
-            registers[index] = (byte) Math.max(distinctSketch[index], other.distinctSketch[index]);
-        }
+        byte[] registers = distinctSketch.clone();
+        HyperLogLog.addSketch(registers, other.distinctSketch, 0);
         return new ColumnStatistics(
                 nullCount + other.nullCount,
                 valueBytes + other.valueBytes,
@@ -83,15 +81,6 @@ public record ColumnStatistics(
     }
 
     public double estimateDistinctCount() {
-        double inverseSum = 0;
-        int emptyCount = 0;
-        for (byte rank : distinctSketch) {
-            inverseSum += Math.scalb(1.0, -rank);
-            emptyCount += rank == 0 ? 1 : 0;
-        }
-        double biasCorrection = 0.7213 / (1 + 1.079 / REGISTER_COUNT);
-        double estimate = biasCorrection * REGISTER_COUNT * REGISTER_COUNT / inverseSum;
-        boolean isSmall = estimate <= 2.5 * REGISTER_COUNT && emptyCount > 0;
-        return isSmall ? REGISTER_COUNT * Math.log((double) REGISTER_COUNT / emptyCount) : estimate;
+        return HyperLogLog.estimateDistinctCount(distinctSketch);
     }
 }

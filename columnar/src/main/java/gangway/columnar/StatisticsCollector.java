@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link ColumnStatistics} of one column. Not thread-safe. */
 public final class StatisticsCollector {
-    private static final int REGISTER_INDEX_BITS = Integer.numberOfTrailingZeros(ColumnStatistics.REGISTER_COUNT);
-
     private final DataType type;
     private final double unitValue;
     private final byte[] registers = new byte[ColumnStatistics.REGISTER_COUNT];
@@ -57,15 +55,9 @@ public final class StatisticsCollector {
         return valueCount;
     }
 
-    /** Uses the low bits, because the rows of one shard share the high bits of their distribution key's hash. */
     private void addHashes(int valueCount) {
         for (int index = 0; index < valueCount; index++) {
-            long hash = hashes[valueRows[index]];
-            int registerIndex = (int) hash & (ColumnStatistics.REGISTER_COUNT - 1);
-            int rank = Long.numberOfTrailingZeros(hash >>> REGISTER_INDEX_BITS) + 1;
-            if (rank > registers[registerIndex]) {
-                registers[registerIndex] = (byte) rank;
-            }
+            HyperLogLog.addHash(registers, hashes[valueRows[index]]);
         }
     }
 

@@ -248,12 +248,12 @@ class WindowTest {
             case ROW_NUMBER, RANK, DENSE_RANK -> new WindowCall.Builtin(function, List.of(), frame, DataType.BIGINT);
             case PERCENT_RANK, CUME_DIST -> new WindowCall.Builtin(function, List.of(), frame, DataType.DOUBLE);
             case NTILE -> new WindowCall.Builtin(function, List.of(CONSTANT_COLUMN), frame, DataType.INTEGER);
-            case LAG, FIRST_VALUE, LAST_VALUE ->
+            case LAG, FIRST_VALUE, LAST_VALUE, LAG_IGNORE_NULLS, FIRST_VALUE_IGNORE_NULLS, LAST_VALUE_IGNORE_NULLS ->
                 new WindowCall.Builtin(function, List.of(TEXT_COLUMN), frame, DataType.TEXT);
-            case LEAD ->
+            case LEAD, LEAD_IGNORE_NULLS ->
                 new WindowCall.Builtin(
                         function, List.of(TEXT_COLUMN, CONSTANT_COLUMN, TEXT_COLUMN), frame, DataType.TEXT);
-            case NTH_VALUE ->
+            case NTH_VALUE, NTH_VALUE_IGNORE_NULLS ->
                 new WindowCall.Builtin(function, List.of(TEXT_COLUMN, CONSTANT_COLUMN), frame, DataType.TEXT);
         };
     }
@@ -305,7 +305,21 @@ class WindowTest {
                 case FIRST_VALUE -> getText(frameRows, 0);
                 case LAST_VALUE -> getText(frameRows, frameRows.size() - 1);
                 case NTH_VALUE -> getText(frameRows, CONSTANT - 1);
+                case LAG_IGNORE_NULLS ->
+                    getText(removeNullTexts(rows.subList(0, current)).reversed(), 0);
+                case LEAD_IGNORE_NULLS -> {
+                    Object text = getText(removeNullTexts(rows.subList(current + 1, rows.size())), CONSTANT - 1);
+                    yield text == null ? getText(rows, current) : text;
+                }
+                case FIRST_VALUE_IGNORE_NULLS -> getText(removeNullTexts(frameRows), 0);
+                case LAST_VALUE_IGNORE_NULLS ->
+                    getText(removeNullTexts(frameRows).reversed(), 0);
+                case NTH_VALUE_IGNORE_NULLS -> getText(removeNullTexts(frameRows), CONSTANT - 1);
             };
+        }
+
+        private static List<List<Object>> removeNullTexts(List<List<Object>> rows) {
+            return rows.stream().filter(row -> row.get(TEXT_COLUMN) != null).toList();
         }
 
         private boolean isInFrame(WindowFrame frame, int current, int other) {

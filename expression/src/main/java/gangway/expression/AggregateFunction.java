@@ -50,7 +50,9 @@ public enum AggregateFunction {
     /** Takes the {@code WITHIN GROUP} value. */
     MODE(State.NONE),
     /** Returns {@code ColumnStatistics} as text. {@code ANALYZE} uses it. */
-    GANGWAY_STATISTICS(State.RESULT);
+    GANGWAY_STATISTICS(State.RESULT),
+    /** Takes one argument of any type. Returns bigint. */
+    APPROX_COUNT_DISTINCT(State.SKETCH);
 
     /** What a function keeps of the rows that it has seen, so that the work on a group can be divided. */
     public enum State {
@@ -59,7 +61,8 @@ public enum AggregateFunction {
         MOMENTS,
         BIVARIATE_MOMENTS,
         /** The function needs all rows of a group together. */
-        NONE
+        NONE,
+        SKETCH
     }
 
     private final State state;

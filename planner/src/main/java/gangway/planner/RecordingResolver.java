@@ -1,11 +1,13 @@
 package gangway.planner;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.ViewDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +24,7 @@ final class RecordingResolver implements RelationResolver {
     private final Map<String, Boolean> schemas = new HashMap<>();
     private final Map<QualifiedName, Optional<Relation>> relations = new HashMap<>();
 
+    private final Map<QualifiedName, List<ViewDefinition>> functions = new HashMap<>();
     private final Map<PastLookup, Optional<PastTable>> pastTables = new LinkedHashMap<>();
     private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
 
@@ -35,6 +38,7 @@ final class RecordingResolver implements RelationResolver {
     record Lookups(
             Map<String, Boolean> schemas,
             Map<QualifiedName, Optional<Relation>> relations,
+            Map<QualifiedName, List<ViewDefinition>> functions,
             Set<Optional<ReadPoint>> defaultPoints,
             Map<PastLookup, Optional<PastTable>> pastTables) {
         boolean areRepeatable(RelationResolver resolver) {
@@ -45,6 +49,8 @@ final class RecordingResolver implements RelationResolver {
             }
             return schemas.entrySet().stream()
                             .allMatch(lookup -> resolver.hasSchema(lookup.getKey()) == lookup.getValue())
+                    && (functions.isEmpty()
+                            || functions.equals(Maps.toMap(functions.keySet(), resolver::listFunctions)))
                     && (defaultPoints.isEmpty()
                             || defaultPoints.contains(Optional.ofNullable(resolver.findDefaultPoint())))
                     && (pastTables.isEmpty() || arePastTablesRepeatable(resolver));
@@ -69,7 +75,11 @@ final class RecordingResolver implements RelationResolver {
 
     Lookups getLookups() {
         return new Lookups(
-                Map.copyOf(schemas), Map.copyOf(relations), Set.copyOf(defaultPoints), ImmutableMap.copyOf(pastTables));
+                Map.copyOf(schemas),
+                Map.copyOf(relations),
+                Map.copyOf(functions),
+                Set.copyOf(defaultPoints),
+                ImmutableMap.copyOf(pastTables));
     }
 
     @Override
@@ -82,6 +92,11 @@ final class RecordingResolver implements RelationResolver {
         return relations
                 .computeIfAbsent(name, _ -> Optional.ofNullable(delegate.findRelation(name)))
                 .orElse(null);
+    }
+
+    @Override
+    public List<ViewDefinition> listFunctions(QualifiedName name) {
+        return functions.computeIfAbsent(name, delegate::listFunctions);
     }
 
     @Override

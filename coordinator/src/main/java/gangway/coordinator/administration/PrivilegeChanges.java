@@ -14,8 +14,10 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.coordinator.ddl.FunctionStatements;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.AdministrationStatement.AlterDefaultPrivileges;
 import gangway.sql.syntax.AdministrationStatement.ChangePrivileges;
 import gangway.sql.syntax.AdministrationStatement.PrivilegeTarget;
@@ -43,6 +45,10 @@ final class PrivilegeChanges {
                 view.getAccess().requireTeamExists(grantee);
             }
             statement.objects().forEach(name -> planner.addObject(name, grantee));
+            statement
+                    .functions()
+                    .forEach(name -> planner.addRelation(
+                            FunctionStatements.requireFunction(view, name), grantee, planner.createChange(grantee)));
         }
         return planner.changes.stream().distinct().toList();
     }
@@ -66,11 +72,15 @@ final class PrivilegeChanges {
         return changes;
     }
 
-    private void addObject(ObjectName name, String grantee) {
+    private AttributeChange createChange(String grantee) {
         boolean affectsOwner = statement.target() != PrivilegeTarget.FUTURE_TABLES_IN_SCHEMA;
-        AttributeChange change = statement.isGrant()
+        return statement.isGrant()
                 ? new AttributeChange.GrantPrivileges(grantee, parsePrivileges(), affectsOwner)
                 : new AttributeChange.RevokePrivileges(grantee, parsePrivileges(), affectsOwner);
+    }
+
+    private void addObject(ObjectName name, String grantee) {
+        AttributeChange change = createChange(grantee);
         switch (statement.target()) {
             case TABLE -> addRelation(view.requireRelation(name), grantee, change);
             case SCHEMA, FUTURE_TABLES_IN_SCHEMA -> {
@@ -85,13 +95,13 @@ final class PrivilegeChanges {
                 changes.add(new CatalogChange.AlterLocationAttributes(
                         location.name(), location.url(), location.profile(), change));
             }
-            case ALL_TABLES_IN_SCHEMA -> {
+            case ALL_TABLES_IN_SCHEMA, FUNCTIONS -> {
                 view.requireSchema(name.getName());
-                view.getCatalog()
-                        .getRelationIdsInSchema(name.getName())
-                        .keySet()
-                        .forEach(relationName -> addRelation(
-                                requireNonNull(view.getCatalog().findRelation(relationName)), grantee, change));
+                view.getCatalog().getRelationIdsInSchema(name.getName()).keySet().stream()
+                        .map(relationName -> requireNonNull(view.getCatalog().findRelation(relationName)))
+                        .filter(relation -> ViewDefinition.isFunction(relation)
+                                == (statement.target() == PrivilegeTarget.FUNCTIONS))
+                        .forEach(relation -> addRelation(relation, grantee, change));
             }
         }
     }
@@ -117,11 +127,13 @@ final class PrivilegeChanges {
         String objectKind = switch (statement.target()) {
             case SCHEMA -> "schema";
             case LOCATION -> "location";
+            case FUNCTIONS -> "function";
             default -> "table";
         };
         Set<Privilege> applicablePrivileges = switch (statement.target()) {
             case SCHEMA -> SCHEMA_PRIVILEGES;
             case LOCATION -> EnumSet.of(Privilege.READ, Privilege.WRITE);
+            case FUNCTIONS -> Set.of(Privilege.SELECT);
             default -> TABLE_PRIVILEGES;
         };
         Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
@@ -129,7 +141,9 @@ final class PrivilegeChanges {
             Set<Privilege> matches = Sets.filter(
                     applicablePrivileges,
                     privilege -> (keyword.equals("all") && !(statement.isGrant() && privilege == Privilege.HISTORY))
-                            || Ascii.equalsIgnoreCase(keyword, privilege.name()));
+                            || Ascii.equalsIgnoreCase(
+                                    keyword,
+                                    statement.target() == PrivilegeTarget.FUNCTIONS ? "execute" : privilege.name()));
             if (matches.isEmpty()) {
                 throw SqlException.createUnsupported(
                         "privilege %s on a %s".formatted(Ascii.toUpperCase(keyword), objectKind));

@@ -2,7 +2,6 @@ package gangway.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -23,21 +22,15 @@ import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
-import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.PreparedQuery;
-import gangway.sql.analysis.StoredTexts;
 import gangway.sql.syntax.Option;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** {@code CREATE TABLE}, {@code CREATE TABLE AS} and {@code CREATE VIEW}. One object runs one statement. */
+/** {@code CREATE TABLE}, {@code CREATE TABLE AS}, and the names and ids of new relations. One object runs one statement. */
 public final class RelationCreator {
     private final SessionState session;
     private final Transaction transaction;
@@ -72,7 +65,7 @@ public final class RelationCreator {
         return "CREATE TABLE";
     }
 
-    private SessionValues getSessionValues() {
+    SessionValues getSessionValues() {
         return queries.createContext(view).getSession();
     }
 
@@ -129,93 +122,17 @@ public final class RelationCreator {
                 new AnalyzedQuery.TableSource(sql, query.getColumns()));
     }
 
-    String createView(SchemaStatement.CreateView statement) {
-        AnalyzedQuery query = queries.analyzeViewQuery(statement.query().text());
-        if (!query.prepared().getParameterTypes().isEmpty()) {
-            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
-        }
-        List<Relation> relations = query.prepared().getReadRelations();
-        // A view restricts the DDL of what it reads, so its creator needs the privileges now, not only when it is read.
-        CatalogView currentView = session.getCatalogView();
-        relations.forEach(currentView.getAccess()::requireReadable);
-        String sql = StoredTexts.bindQuery(query.sql(), currentView, query.searchPath(), getSessionValues());
-        QualifiedName name = resolveNewName(
-                statement.name(),
-                statement.isTemporary()
-                        || relations.stream()
-                                .map(relation -> relation.name().schema())
-                                .anyMatch(CatalogView::isTemporarySchema));
-        addTemporarySchemaIfNeeded(name);
-        List<ColumnDefinition> columns =
-                TableDefinitions.deriveColumns(query.prepared().getColumns(), statement.columnNames(), type -> type);
-        List<String> searchPath = query.searchPath().stream()
-                .filter(schema -> schema.equals(name.schema()) || !CatalogView.isTemporarySchema(schema))
-                .toList();
-        Map<QualifiedName, Map<Integer, String>> columnNamesByDependency = new LinkedHashMap<>();
-        relations.forEach(
-                relation -> columnNamesByDependency.put(relation.name(), ViewDefinition.getColumnNames(relation)));
-        StoredTexts.listRegclassRelations(query.sql(), currentView, query.searchPath()).stream()
-                .filter(relation -> RegclassDependencies.canDependOn(name, relation, currentView)
-                        && currentView
-                                .getAccess()
-                                .hasSchemaPrivilege(relation.name().schema(), Privilege.USAGE))
-                .forEach(relation -> columnNamesByDependency.putIfAbsent(
-                        relation.name(),
-                        currentView.getAccess().hasPrivilege(relation, Privilege.SELECT)
-                                ? ViewDefinition.UNREAD_COLUMN_NAMES
-                                : ViewDefinition.WEAK_COLUMN_NAMES));
-        List<QualifiedName> dependencies = List.copyOf(columnNamesByDependency.keySet());
-        List<Map<Integer, String>> columnNames = List.copyOf(columnNamesByDependency.values());
-        LongFunction<ViewDefinition> definitions =
-                id -> new ViewDefinition(id, name, columns, sql, searchPath, dependencies, dependencies, columnNames);
-        if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
-            replaceView(oldView, definitions.apply(oldView.id()));
-        } else {
-            ViewDefinition definition = definitions.apply(allocateRelationId());
-            transaction.addChange(new CatalogChange.CreateView(definition, owner));
-            grantDefaultPrivileges(name, definition.id());
-        }
-        return "CREATE VIEW";
-    }
-
-    private void replaceView(ViewDefinition oldView, ViewDefinition newView) {
-        view.getAccess().requireOwner(oldView);
-        if (newView.columns().size() < oldView.columns().size()) {
-            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
-        }
-        Streams.forEachPair(oldView.columns().stream(), newView.columns().stream(), (oldColumn, newColumn) -> {
-            if (!oldColumn.name().equals(newColumn.name()) || !keepsType(oldView, oldColumn, newColumn.type())) {
-                throw new SqlException(
-                        SqlState.INVALID_TABLE_DEFINITION,
-                        "cannot change name or data type of view column \"%s\"".formatted(oldColumn.name()));
-            }
-        });
-        if (RegclassDependencies.dependsOn(view, newView, oldView.name(), new HashSet<>())) {
-            throw new SqlException(
-                    SqlState.INVALID_RECURSION,
-                    "view \"%s\" would depend on itself"
-                            .formatted(oldView.name().name()));
-        }
-        transaction.addChange(new CatalogChange.AlterView(newView));
-    }
-
-    /** A view from a release with other type rules can be replaced by its own text. */
-    private boolean keepsType(ViewDefinition oldView, ColumnDefinition oldColumn, DataType newType) {
-        return TableDefinitions.toStoredType(oldColumn.type()).equals(TableDefinitions.toStoredType(newType))
-                || StoredTexts.deriveQueryTypes(oldView, view::findRelation)
-                        .get(oldColumn.id())
-                        .equals(newType);
-    }
-
-    private TableDefinition addTable(
-            QualifiedName name, List<ColumnDefinition> columns, SchemaStatement.TableLayout layout) {
+    TableDefinition addTable(QualifiedName name, List<ColumnDefinition> columns, SchemaStatement.TableLayout layout) {
         addTemporarySchemaIfNeeded(name);
         TableDefinition table = new TableDefinition(
                 allocateRelationId(),
                 name,
                 List.copyOf(columns),
                 TableDefinitions.createDistribution(
-                        layout.withoutOption(HistoryStatements.RETENTION_OPTION), columns, view.getCatalog()));
+                        layout.withoutOption(HistoryStatements.RETENTION_OPTION)
+                                .withDefaultKey(view.getDefaultDistributionKey()),
+                        columns,
+                        view.getCatalog()));
         if (!layout.clusterItems().isEmpty()) {
             table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
         }
@@ -237,19 +154,19 @@ public final class RelationCreator {
         return table;
     }
 
-    private void grantDefaultPrivileges(QualifiedName name, long relationId) {
+    void grantDefaultPrivileges(QualifiedName name, long relationId) {
         ObjectAttributes schema =
                 requireNonNull(transaction.getCatalog().schemas().get(name.schema()));
         DefaultPrivileges.planGrants(schema, owner, relationId).forEach(transaction::addChange);
     }
 
-    private void addTemporarySchemaIfNeeded(QualifiedName name) {
+    void addTemporarySchemaIfNeeded(QualifiedName name) {
         if (!view.hasSchema(name.schema())) {
             transaction.addChange(new CatalogChange.CreateSchema(view.getTemporarySchema(), owner));
         }
     }
 
-    private QualifiedName resolveNewName(gangway.sql.syntax.ObjectName name, boolean isTemporary) {
+    QualifiedName resolveNewName(gangway.sql.syntax.ObjectName name, boolean isTemporary) {
         String schema = CatalogView.getSchemaQualifier(name);
         if ((isTemporary && schema == null)
                 || CatalogView.TEMPORARY_SCHEMA.equals(schema)
@@ -273,7 +190,7 @@ public final class RelationCreator {
     }
 
     /** Applies {@code IF NOT EXISTS}, and returns whether the statement has nothing to do. */
-    private boolean skipIfPresent(QualifiedName name, boolean ifNotExists) {
+    boolean skipIfPresent(QualifiedName name, boolean ifNotExists) {
         if (!ifNotExists || view.findRelation(name) == null) {
             return false;
         }
@@ -282,7 +199,7 @@ public final class RelationCreator {
     }
 
     /** Skips an id whose object identifier belongs to another relation. */
-    private long allocateRelationId() {
+    long allocateRelationId() {
 
         return LongStream.generate(session.getServices().getControlPlane()::allocateObjectId)
                 .filter(relationId -> !Oids.isRelationOidUsed(view.getCatalog(), relationId))

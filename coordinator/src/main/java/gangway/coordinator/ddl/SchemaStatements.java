@@ -56,7 +56,13 @@ public final class SchemaStatements {
         return switch (statement) {
             case SchemaStatement.CreateTable create -> creator.createTable(create);
             case SchemaStatement.CreateTableAs create -> creator.createTableAs(create, parameterTypes, parameters);
-            case SchemaStatement.CreateView create -> creator.createView(create);
+            case SchemaStatement.CreateView create -> new ViewCreator(session, queries).createView(create);
+            case SchemaStatement.CreateMaterializedView create ->
+                new MaterializedViews(session, queries).createView(create.definition());
+            case SchemaStatement.RefreshMaterializedView refresh ->
+                new MaterializedViews(session, queries).refreshView(refresh);
+            case SchemaStatement.FunctionStatement function ->
+                new FunctionStatements(session, queries).executeStatement(function);
             case SchemaStatement.CreateSchema create -> createSchema(create);
             case SchemaStatement.CreateIndex create -> createIndex(create);
             case SchemaStatement.Drop drop -> dropObjects(drop);
@@ -170,31 +176,47 @@ public final class SchemaStatements {
     }
 
     private String alterObject(SchemaStatement.Alter statement) {
-        if (statement.kind() == ObjectKind.TABLE
+        if ((statement.kind() == ObjectKind.TABLE || statement.kind() == ObjectKind.MATERIALIZED_VIEW)
                 && statement.actions().stream().anyMatch(LayoutStatement::changesLayout)) {
             CatalogView view = session.getCatalogView();
             if (!skipIfMissing(view, statement.kind(), statement.name(), statement.ifExists())) {
-                new LayoutStatement(session)
-                        .changeLayout(
-                                (TableDefinition) requireOwnedRelation(view, statement.kind(), statement.name()),
-                                statement.actions());
+                requireAlteredRelation(view, statement);
+                new LayoutStatement(session).changeLayout(view.requireTable(statement.name()), statement.actions());
             }
-            return "ALTER TABLE";
+            return "ALTER " + statement.kind();
         }
         for (List<AlterAction> step : RelationEditor.planSteps(statement.actions())) {
             CatalogView view = session.getCatalogView();
             if (statement.kind() == ObjectKind.SCHEMA) {
                 alterSchema(view, statement.name().getName(), step.getFirst());
             } else if (!skipIfMissing(view, statement.kind(), statement.name(), statement.ifExists())) {
-                // As in PostgreSQL, ALTER TABLE also accepts a view.
-                ObjectKind kind = view.requireRelation(statement.name()) instanceof ViewDefinition
-                        ? ObjectKind.VIEW
-                        : statement.kind();
-                new RelationEditor(session, queries)
-                        .applyStep(view, requireOwnedRelation(view, kind, statement.name()), step);
+                Relation relation = requireAlteredRelation(view, statement);
+                if (getKind(view, relation) == ObjectKind.MATERIALIZED_VIEW) {
+                    step.forEach(action -> MaterializedViews.checkAction(relation, action));
+                }
+                new RelationEditor(session, queries).applyStep(view, relation, step);
             }
         }
         return "ALTER " + statement.kind();
+    }
+
+    /** As in PostgreSQL, {@code ALTER TABLE} accepts every kind of relation. */
+    private static Relation requireAlteredRelation(CatalogView view, SchemaStatement.Alter statement) {
+        return requireOwnedRelation(
+                view,
+                statement.kind() == ObjectKind.TABLE
+                        ? getKind(view, view.requireRelation(statement.name()))
+                        : statement.kind(),
+                statement.name());
+    }
+
+    private static ObjectKind getKind(CatalogView view, Relation relation) {
+        if (relation instanceof ViewDefinition) {
+            return ObjectKind.VIEW;
+        }
+        return view.getCatalog().findMaterializedQuery(relation) == null
+                ? ObjectKind.TABLE
+                : ObjectKind.MATERIALIZED_VIEW;
     }
 
     private void alterSchema(CatalogView view, String name, AlterAction action) {
@@ -219,7 +241,7 @@ public final class SchemaStatements {
     private String truncateTables(SchemaStatement.Truncate statement) {
         CatalogView view = session.getCatalogView();
         for (ObjectName name : statement.tables()) {
-            TableDefinition table = view.requireTable(name);
+            TableDefinition table = view.requireWritableTable(name);
             view.getAccess().requirePrivilege(table, Privilege.TRUNCATE);
             transaction.addChange(new CatalogChange.TruncateTable(table.id()));
         }
@@ -256,18 +278,19 @@ public final class SchemaStatements {
         if (!ifExists || view.searchRelation(name) != null) {
             return false;
         }
-        session.sendNotice("%s \"%s\" does not exist, skipping".formatted(Ascii.toLowerCase(kind.name()), name));
+        session.sendNotice("%s \"%s\" does not exist, skipping".formatted(Ascii.toLowerCase(kind.toString()), name));
         return true;
     }
 
-    private static Relation requireOwnedRelation(CatalogView view, ObjectKind kind, ObjectName name) {
+    static Relation requireOwnedRelation(CatalogView view, ObjectKind kind, ObjectName name) {
         if (kind == ObjectKind.INDEX) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist".formatted(name));
         }
         Relation relation = view.requireRelation(name);
-        if ((kind == ObjectKind.VIEW) != (relation instanceof ViewDefinition)) {
+        if (kind != getKind(view, relation)) {
             throw new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, Ascii.toLowerCase(kind.name())));
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"%s\" is not a %s".formatted(name, Ascii.toLowerCase(kind.toString())));
         }
         view.getAccess().requireOwner(relation);
         return relation;

@@ -29,7 +29,7 @@ record TableRestoration(SessionState session, QueryRunner queries) {
     String restoreTable(SchemaStatement.RestoreTable statement) {
         session.requireConnection();
         CatalogView view = session.getCatalogView();
-        TableDefinition table = view.requireTable(statement.name());
+        TableDefinition table = view.requireWritableTable(statement.name());
         view.getAccess().requireOwner(table);
         view.requireOutsideSnapshot(table);
         PastTable past = requireNonNull(queries.createResolver(view)

@@ -11,6 +11,7 @@ import gangway.coordinator.audit.AuditTables;
 import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.TypeNames;
 import gangway.sql.syntax.ObjectName;
@@ -33,6 +34,7 @@ public final class CatalogFunctions {
     private final CatalogView view;
     private final CatalogObjects objects;
     private final Supplier<Map<Integer, RelationEntry>> relationsByHashedOid;
+    private final Supplier<Map<Integer, FunctionRows>> functionsByOid;
     private final Supplier<Map<Integer, String>> schemasByOid;
     private final Supplier<Map<Integer, String>> rolesByOid;
 
@@ -41,6 +43,7 @@ public final class CatalogFunctions {
         objects = new CatalogObjects(view.createScanRequest());
         relationsByHashedOid =
                 createIndex(() -> objects.listRelations(oid -> Oids.unpackRelationId(oid) == null), RelationEntry::oid);
+        functionsByOid = createIndex(() -> FunctionRows.listFunctions(objects), FunctionRows::getOid);
         schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
         rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);
     }
@@ -97,11 +100,21 @@ public final class CatalogFunctions {
                         .map(schema ->
                                 CatalogView.isTemporarySchema(schema) && !schema.equals(view.getTemporarySchema()));
             case "pg_function_is_visible" ->
-                FunctionEntry.findEntry(arguments.getInt(0)).map(_ -> true);
+                FunctionEntry.findEntry(arguments.getInt(0))
+                        .map(_ -> true)
+                        .or(() -> findFunction(arguments)
+                                .map(function -> view.getSearchPath()
+                                        .contains(function.getName().schema())));
             case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
-                FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatArguments);
+                FunctionEntry.findEntry(arguments.getInt(0))
+                        .map(FunctionEntry::formatArguments)
+                        .or(() -> findFunction(arguments)
+                                .map(function -> function.formatArguments(!name.contains("identity"))));
             case "pg_get_function_result" ->
-                FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
+                FunctionEntry.findEntry(arguments.getInt(0))
+                        .map(FunctionEntry::formatResult)
+                        .or(() -> findFunction(arguments).map(FunctionRows::formatResult));
+            case "pg_get_functiondef" -> findFunction(arguments).flatMap(FunctionRows::formatDefinition);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
             // pg_dump removes the last character, which is a semicolon in PostgreSQL.
             case "pg_get_viewdef" ->
@@ -113,6 +126,8 @@ public final class CatalogFunctions {
             case "obj_description" ->
                 findRelation(arguments)
                         .map(RelationEntry::attributes)
+                        .or(() -> findFunction(arguments)
+                                .map(function -> function.stored().attributes()))
                         .or(() -> findSchema(arguments).map(objects::getSchemaAttributes))
                         .map(RelationRows::findComment);
             case "col_description" ->
@@ -151,8 +166,13 @@ public final class CatalogFunctions {
             case "pg_postmaster_start_time" ->
                 Optional.of(TimeUnit.MILLISECONDS.toMicros(
                         ManagementFactory.getRuntimeMXBean().getStartTime()));
-            // An access list holds only explicit grants, so the default list is empty.
-            case "acldefault" -> Optional.of(List.of());
+            // An access list holds only explicit grants, so the default list is empty. Only a function starts with one.
+            case "acldefault" ->
+                Optional.of(
+                        arguments.getString(0).equals("f")
+                                ? FunctionRows.formatDefaultAccessList(
+                                        rolesByOid.get().getOrDefault(arguments.getInt(1), ""))
+                                : List.of());
             case "pg_indexes_size" -> findRelation(arguments).map(_ -> 0);
             case "pg_tablespace_location" -> Optional.of("");
             case "pg_database_size" ->
@@ -165,6 +185,7 @@ public final class CatalogFunctions {
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
             case "pg_get_constraintdef",
                     "pg_get_indexdef",
+                    "pg_get_function_sqlbody",
                     "pg_get_partkeydef",
                     "pg_get_ruledef",
                     "pg_get_serial_sequence",
@@ -185,6 +206,12 @@ public final class CatalogFunctions {
     private Optional<RelationEntry> findRelation(int oid) {
         return Optional.ofNullable(objects.findPackedRelation(oid))
                 .or(() -> Optional.ofNullable(relationsByHashedOid.get().get(oid)));
+    }
+
+    private Optional<FunctionRows> findFunction(FunctionArguments arguments) {
+        return arguments.isString(0)
+                ? Optional.empty()
+                : Optional.ofNullable(functionsByOid.get().get(arguments.getInt(0)));
     }
 
     private Optional<String> findSchema(FunctionArguments arguments) {
@@ -220,7 +247,14 @@ public final class CatalogFunctions {
             case "regnamespace" ->
                 Optional.of(Oids.getSchemaOid(name.getName())).filter(schemasByOid.get()::containsKey);
             case "regrole" -> Optional.of(Oids.getRoleOid(name.getName())).filter(rolesByOid.get()::containsKey);
-            default -> Optional.of(Oids.getFunctionOid(name.getName()));
+            default ->
+                (name.getQualifier() == null ? view.getSearchPath() : List.of(name.getQualifier()))
+                        .stream()
+                                .flatMap(schema ->
+                                        view.listFunctions(new QualifiedName(schema, name.getName())).stream())
+                                .map(function -> Oids.getRelationOid(function.id()))
+                                .findFirst()
+                                .or(() -> Optional.of(Oids.getFunctionOid(name.getName())));
         };
     }
 
@@ -242,7 +276,11 @@ public final class CatalogFunctions {
             case "regnamespace" ->
                 Optional.ofNullable(schemasByOid.get().get(oid)).map(Identifiers::quoteIfNeeded);
             case "regrole" -> Optional.ofNullable(rolesByOid.get().get(oid)).map(Identifiers::quoteIfNeeded);
-            default -> FunctionEntry.findName(oid).map(Identifiers::quoteIfNeeded);
+            default ->
+                FunctionEntry.findName(oid)
+                        .or(() -> Optional.ofNullable(functionsByOid.get().get(oid))
+                                .map(function -> function.getName().name()))
+                        .map(Identifiers::quoteIfNeeded);
         };
     }
 

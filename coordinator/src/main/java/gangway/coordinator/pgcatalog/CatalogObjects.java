@@ -8,9 +8,7 @@ import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
-import gangway.control.catalog.Table;
 import gangway.control.catalog.User;
-import gangway.control.catalog.View;
 import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
@@ -50,7 +48,28 @@ record CatalogObjects(ScanRequest request) {
         }
 
         boolean isTable() {
-            return relation instanceof TableDefinition;
+            return relation instanceof TableDefinition && !isMaterialized();
+        }
+
+        boolean isView() {
+            return !(relation instanceof TableDefinition);
+        }
+
+        boolean isMaterialized() {
+            return access.catalog().findMaterializedQuery(relation) != null;
+        }
+
+        boolean isPopulated() {
+            ViewDefinition query = findQuery();
+            return query == null || query.materialization() != ViewDefinition.Materialization.UNPOPULATED;
+        }
+
+        /** Returns the query of a view or materialized view. */
+        @Nullable
+        ViewDefinition findQuery() {
+            return relation instanceof ViewDefinition view
+                    ? view
+                    : access.catalog().findMaterializedQuery(relation);
         }
 
         boolean isTemporary() {
@@ -62,7 +81,7 @@ record CatalogObjects(ScanRequest request) {
             String name = Setting.SEARCH_PATH.getSqlName();
             List<String> searchPath =
                     new SettingValue(name, requireNonNull(request.settings().apply(name))).parseIdentifiers();
-            return isReadable() && relation instanceof ViewDefinition view
+            return isReadable() && findQuery() instanceof ViewDefinition view
                     ? StoredTexts.formatCurrentQuery(
                             view,
                             request::findRelation,
@@ -114,7 +133,7 @@ record CatalogObjects(ScanRequest request) {
         return Stream.concat(
                 getCatalog().relationIds().values().stream()
                         .filter(relationId -> acceptsOid.test(Oids.getRelationOid(relationId)))
-                        .map(this::createEntry),
+                        .flatMap(relationId -> Stream.ofNullable(findEntry(relationId))),
                 request.virtualTables().getDefinitions().stream()
                         .map(table -> new RelationEntry(
                                 table, Oids.getVirtualTableOid(table.name()), BUILT_IN, request.access()))
@@ -125,21 +144,18 @@ record CatalogObjects(ScanRequest request) {
     @Nullable
     RelationEntry findPackedRelation(int oid) {
         Long relationId = Oids.unpackRelationId(oid);
-        return relationId != null
-                        && (getCatalog().tables().containsKey(relationId)
-                                || getCatalog().views().containsKey(relationId))
-                ? createEntry(relationId)
-                : null;
+        return relationId == null ? null : findEntry(relationId);
     }
 
-    private RelationEntry createEntry(long relationId) {
-        int oid = Oids.getRelationOid(relationId);
-        View view = getCatalog().views().get(relationId);
-        if (view != null) {
-            return new RelationEntry(view.definition(), oid, view.attributes(), request.access());
-        }
-        Table table = getCatalog().getTable(relationId);
-        return new RelationEntry(table.definition(), oid, table.attributes(), request.access());
+    private @Nullable RelationEntry findEntry(long relationId) {
+        Relation relation = getCatalog().findRelation(relationId);
+        return relation == null || ViewDefinition.isFunction(relation)
+                ? null
+                : new RelationEntry(
+                        relation,
+                        Oids.getRelationOid(relationId),
+                        getCatalog().getRelationAttributes(relationId),
+                        request.access());
     }
 
     Stream<String> listSchemas() {

@@ -136,6 +136,7 @@ final class InformationSchemaRows {
     private static Stream<RelationEntry> listReadableRelations(CatalogObjects objects) {
         return objects.listRelations()
                 .filter(entry -> entry.isReadable()
+                        && !entry.isMaterialized()
                         && objects.mayMatch("table_schema", entry.getSchema())
                         && objects.mayMatch("table_name", entry.getName()));
     }

@@ -13,6 +13,7 @@ public final class Oids {
     static final int DATABASE = 5;
     static final int ACCESS_METHOD = 2;
     static final int INTERNAL_LANGUAGE = 12;
+    static final int SQL_LANGUAGE = 14;
     static final int DEFAULT_COLLATION = 100;
     static final int DEFAULT_TABLESPACE = 1663;
     static final int SYSTEM_EXTENSION = 13_000;

@@ -109,7 +109,12 @@ public final class PostgresCatalog {
             case "pg_tables" -> RelationRows.listTables(objects);
             case "pg_views" -> RelationRows.listViews(objects);
             case "pg_type" -> ServerRows.listTypes();
-            case "pg_proc" -> FunctionEntry.listRows();
+            case "pg_matviews" -> RelationRows.listMaterializedViews(objects);
+            case "pg_proc" ->
+                Stream.concat(
+                        FunctionEntry.listRows(),
+                        FunctionRows.listFunctions(objects).map(FunctionRows::createProcedureRow));
+            case "routines" -> FunctionRows.listFunctions(objects).map(FunctionRows::createRoutineRow);
             case "pg_database" -> ServerRows.listDatabases();
             case "pg_language" -> ServerRows.listLanguages();
             case "pg_stat_database" -> ServerRows.listDatabaseStatistics();

@@ -64,17 +64,17 @@ final class RelationRows {
                         .set("relname", entry.getName())
                         .set("relnamespace", Oids.getSchemaOid(entry.getSchema()))
                         .set("relowner", Oids.getRoleOid(entry.attributes().owner()))
-                        .set("relam", entry.isTable() ? Oids.ACCESS_METHOD : 0)
+                        .set("relam", entry.isView() ? 0 : Oids.ACCESS_METHOD)
                         .set(
                                 "reltuples",
                                 entry.isReadable() && entry.relation() instanceof TableDefinition table
                                         ? (double) objects.getCatalog().getRowCount(table.id())
                                         : -1.0)
                         .set("relpersistence", entry.isTemporary() ? "t" : "p")
-                        .set("relkind", entry.isTable() ? "r" : "v")
+                        .set("relkind", entry.isTable() ? "r" : entry.isView() ? "v" : "m")
                         .set("relnatts", entry.relation().columns().size())
-                        .set("relispopulated", true)
-                        .set("relreplident", entry.isTable() ? "d" : "n")
+                        .set("relispopulated", entry.isPopulated())
+                        .set("relreplident", entry.isView() ? "n" : "d")
                         .set(
                                 "relacl",
                                 columnNames.contains("relacl")
@@ -153,6 +153,12 @@ final class RelationRows {
                                 Oids.getSchemaOid(schema),
                                 0,
                                 findComment(objects.getSchemaAttributes(schema)))),
+                FunctionRows.listFunctions(objects)
+                        .flatMap(function -> describeObject(
+                                objects.getSystemTableOid("pg_proc"),
+                                function.getOid(),
+                                0,
+                                findComment(function.stored().attributes()))),
                 commented.stream()
                         .flatMap(entry ->
                                 describeObject(relationClass, entry.oid(), 0, findComment(entry.attributes()))),
@@ -179,7 +185,7 @@ final class RelationRows {
 
     static Stream<CatalogRow> listViewRules(CatalogObjects objects) {
         return objects.listRelations()
-                .filter(entry -> entry.relation() instanceof ViewDefinition)
+                .filter(entry -> entry.findQuery() != null)
                 .map(entry -> new CatalogRow()
                         .set("oid", Oids.getPartOid(entry.oid(), 0))
                         .set("rulename", "_RETURN")
@@ -192,12 +198,18 @@ final class RelationRows {
     /** In PostgreSQL a view's rule depends on the view itself and on each relation that it reads. */
     static Stream<CatalogRow> listDependencies(CatalogObjects objects) {
         return objects.listRelations()
-                .flatMap(entry -> entry.relation() instanceof ViewDefinition view
+                .flatMap(entry -> entry.findQuery() instanceof ViewDefinition view
                         ? Stream.concat(Stream.of(view.name()), view.dependencies().stream())
                                 .map(name -> new CatalogRow()
                                         .set("classid", objects.getSystemTableOid("pg_rewrite"))
                                         .set("objid", Oids.getPartOid(entry.oid(), 0))
-                                        .set("refclassid", objects.getSystemTableOid("pg_class"))
+                                        .set(
+                                                "refclassid",
+                                                objects.getSystemTableOid(
+                                                        ViewDefinition.isFunction(objects.getCatalog()
+                                                                        .findRelation(name))
+                                                                ? "pg_proc"
+                                                                : "pg_class"))
                                         .set("refobjid", Oids.getRelationOid(objects.getCatalog(), name))
                                         .set("deptype", name.equals(view.name()) ? "i" : "n"))
                         : Stream.empty());
@@ -233,11 +245,27 @@ final class RelationRows {
 
     static Stream<CatalogRow> listViews(CatalogObjects objects) {
         return objects.listRelations()
-                .filter(entry -> !entry.isTable())
+                .filter(RelationEntry::isView)
                 .map(entry -> new CatalogRow()
                         .set("schemaname", entry.getSchema())
                         .set("viewname", entry.getName())
                         .set("viewowner", entry.attributes().owner())
+                        .set(
+                                "definition",
+                                objects.request().columnNames().contains("definition")
+                                        ? entry.findViewSql(objects.request())
+                                        : null));
+    }
+
+    static Stream<CatalogRow> listMaterializedViews(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(RelationEntry::isMaterialized)
+                .map(entry -> new CatalogRow()
+                        .set("schemaname", entry.getSchema())
+                        .set("matviewname", entry.getName())
+                        .set("matviewowner", entry.attributes().owner())
+                        .set("hasindexes", false)
+                        .set("ispopulated", entry.isPopulated())
                         .set(
                                 "definition",
                                 objects.request().columnNames().contains("definition")
@@ -297,7 +325,7 @@ final class RelationRows {
     }
 
     /** Returns the items {@code grantee=privileges/grantor}. */
-    private static List<String> formatItems(Map<String, Set<Privilege>> privilegesByGrantee, String grantor) {
+    static List<String> formatItems(Map<String, Set<Privilege>> privilegesByGrantee, String grantor) {
         return privilegesByGrantee.entrySet().stream()
                 .map(grant -> "%s=%s/%s"
                         .formatted(

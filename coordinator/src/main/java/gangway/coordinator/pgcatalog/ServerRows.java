@@ -3,6 +3,7 @@ package gangway.coordinator.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
@@ -73,10 +74,11 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listLanguages() {
-        return Stream.of(new CatalogRow()
-                .set("oid", Oids.INTERNAL_LANGUAGE)
-                .set("lanname", "internal")
-                .set("lanowner", ADMINISTRATOR_OID));
+        return ImmutableMap.of(Oids.INTERNAL_LANGUAGE, "internal", Oids.SQL_LANGUAGE, "sql").entrySet().stream()
+                .map(language -> new CatalogRow()
+                        .set("oid", language.getKey())
+                        .set("lanname", language.getValue())
+                        .set("lanowner", ADMINISTRATOR_OID));
     }
 
     static Stream<CatalogRow> listTimeZones() {

@@ -59,7 +59,11 @@ public record AnalyzedQuery(
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
         if (target != null) {
             view.requireOutsideSnapshot(target.table());
+            if (!isMaintenance) {
+                view.requireWritable(target.table());
+            }
         }
+        view.requirePopulated(prepared.getReadRelations());
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
         }

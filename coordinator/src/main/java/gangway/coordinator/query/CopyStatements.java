@@ -36,7 +36,7 @@ public final class CopyStatements {
         session.getTransaction().requireWritable("COPY FROM");
         session.synchronizeCatalog();
         CatalogView view = session.getCatalogView();
-        TableDefinition table = view.requireTable(statement.table());
+        TableDefinition table = view.requireWritableTable(statement.table());
         session.getRecorder().noteWrittenRelation(table.name());
         view.getAccess().requirePrivilege(table, Privilege.INSERT);
         session.getTransaction().recordUse(List.of(table));

@@ -28,6 +28,7 @@ import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,11 @@ public record PastResolver(
     @Override
     public @Nullable Relation findRelation(QualifiedName name) {
         return view.findRelation(name);
+    }
+
+    @Override
+    public List<ViewDefinition> listFunctions(QualifiedName name) {
+        return view.listFunctions(name);
     }
 
     @Override

@@ -212,7 +212,9 @@ public record AccessControl(
     }
 
     private static String describeRelation(Relation relation) {
-        return (relation instanceof ViewDefinition ? "view " : "table ")
+        return (ViewDefinition.isFunction(relation)
+                        ? "function "
+                        : relation instanceof ViewDefinition ? "view " : "table ")
                 + relation.name().name();
     }
 

@@ -19,8 +19,13 @@ import java.util.Set;
 public final class DefaultPrivileges {
     public static final ImmutableSet<Privilege> SCHEMA_PRIVILEGES =
             Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
-    public static final ImmutableSet<Privilege> TABLE_PRIVILEGES =
-            Sets.immutableEnumSet(Sets.complementOf(SCHEMA_PRIVILEGES));
+    public static final ImmutableSet<Privilege> TABLE_PRIVILEGES = Sets.immutableEnumSet(
+            Privilege.SELECT,
+            Privilege.INSERT,
+            Privilege.UPDATE,
+            Privilege.DELETE,
+            Privilege.TRUNCATE,
+            Privilege.HISTORY);
 
     /** PostgreSQL's privileges, which {@code GRANT ALL} gives and its catalog shows. {@code HISTORY} has to be named. */
     public static final ImmutableSet<Privilege> STANDARD_TABLE_PRIVILEGES =

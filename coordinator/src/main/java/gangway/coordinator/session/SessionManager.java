@@ -13,6 +13,7 @@ import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.ddl.MaterializedViews;
 import gangway.coordinator.ddl.RelationCreator;
 import gangway.coordinator.ddl.SchemaStatements;
 import gangway.coordinator.ddl.TemporarySchemas;
@@ -111,6 +112,8 @@ public final class SessionManager {
                 case SchemaStatement.CreateTableAs create
                 when create.withData() && !create.ifNotExists() ->
                     query = new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
+                case SchemaStatement.RefreshMaterializedView refresh
+                when refresh.withData() -> query = new MaterializedViews(session, queries).prepareRefresh(refresh);
                 case SchemaStatement change -> {
                     var _ = new SchemaStatements(session, queries)
                             .executeStatement(change, request.parameterTypes(), request.parameterValues());
@@ -155,7 +158,9 @@ public final class SessionManager {
                     invocation.createDetachedWork(settings),
                     prepared.estimateAnalysisBytes(),
                     catalog -> checkQuery(
-                            invocation, statement.syntax() != null, session.createCatalogView(catalog, settings)));
+                            invocation,
+                            statement.syntax() instanceof SchemaStatement.CreateTableAs,
+                            session.createCatalogView(catalog, settings)));
         } finally {
             session.endRequest();
             session.getTransaction().releaseMemory();

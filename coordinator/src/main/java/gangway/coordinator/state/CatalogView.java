@@ -3,6 +3,7 @@ package gangway.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import gangway.columnar.SqlException;
@@ -131,12 +132,27 @@ public final class CatalogView implements RelationResolver {
         return virtualTables.findRelation(name, catalog);
     }
 
+    @Override
+    public List<ViewDefinition> listFunctions(QualifiedName name) {
+        return catalog.listFunctions(name);
+    }
+
+    /** Returns the distribution key of a new table that declares none, which may be empty. */
+    public List<String> getDefaultDistributionKey() {
+        Setting setting = Setting.DISTRIBUTED_BY;
+        return new SettingValue(setting.getSqlName(), settings.getValue(setting)).parseIdentifiers();
+    }
+
+    public boolean checksFunctionBodies() {
+        return settings.getValue(Setting.CHECK_FUNCTION_BODIES).equals("on");
+    }
+
     /** Looks up a name as it was written in a statement. */
     public @Nullable Relation searchRelation(gangway.sql.syntax.ObjectName name) {
         String qualifier = getSchemaQualifier(name);
         for (String schema : qualifier == null ? searchPath : List.of(qualifier)) {
             Relation relation = findRelation(new QualifiedName(schema, name.getName()));
-            if (relation != null) {
+            if (relation != null && !ViewDefinition.isFunction(relation)) {
                 return relation;
             }
         }
@@ -171,6 +187,38 @@ public final class CatalogView implements RelationResolver {
             return table;
         }
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(name));
+    }
+
+    /** Like {@link #requireTable}, for a statement that changes its rows. */
+    public TableDefinition requireWritableTable(gangway.sql.syntax.ObjectName name) {
+        TableDefinition table = requireTable(name);
+        requireWritable(table);
+        return table;
+    }
+
+    /** Throws 42809 for a materialized view, whose rows only a refresh changes. */
+    public void requireWritable(TableDefinition table) {
+        if (catalog.findMaterializedQuery(table) != null) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "cannot change materialized view \"%s\""
+                            .formatted(table.name().name()));
+        }
+    }
+
+    /** Throws 55000 if one of {@code relations} is, or reads, a materialized view that has not been populated. */
+    public void requirePopulated(List<Relation> relations) {
+        for (Relation relation :
+                Iterables.any(relations, ViewDefinition.class::isInstance) ? expandViews(relations) : relations) {
+            ViewDefinition query = catalog.findMaterializedQuery(relation);
+            if (query != null && query.materialization() == ViewDefinition.Materialization.UNPOPULATED) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "materialized view \"%s\" has not been populated"
+                                .formatted(query.name().name()),
+                        "Use the REFRESH MATERIALIZED VIEW command.");
+            }
+        }
     }
 
     /** Returns the id of a table or view of this version. */

@@ -228,6 +228,18 @@ public final class SessionState {
         }
     }
 
+    /** Runs {@code action} as after {@code SET ROLE team}. */
+    public void executeAsTeam(String team, Runnable action) {
+        Settings settings = getSettings();
+        changeSetting(Setting.ROLE.getSqlName(), team, /* isLocal= */ true);
+        try {
+            action.run();
+        } finally {
+            transaction.setSettings(settings);
+            checkRole(settings);
+        }
+    }
+
     /** Takes the snapshot of a {@code REPEATABLE READ} transaction, unless it has one. */
     public void startDataAccess() {
         if (transaction.needsSnapshot()) {

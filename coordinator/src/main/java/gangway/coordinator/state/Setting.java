@@ -35,6 +35,7 @@ public enum Setting {
     REQUEST_ID("gangway.request_id", ""),
     RESULT_CACHE(QuerySpecification.RESULT_CACHE_SETTING, "on"),
     SNAPSHOT("gangway.snapshot", ""),
+    DISTRIBUTED_BY("gangway.distributed_by", ""),
     /**
      * Saves the work that the first failure would lose. It is off because splits repeat scans and builds; turn it on for reads
      * of many minutes. See journal/splits.md.
@@ -128,7 +129,7 @@ public enum Setting {
         return switch (this) {
             case APPLICATION_NAME -> Ascii.truncate(value, MAX_APPLICATION_NAME_LENGTH, "");
             case REQUEST_ID, ROLE, SNAPSHOT -> value;
-            case SEARCH_PATH -> {
+            case SEARCH_PATH, DISTRIBUTED_BY -> {
                 input.parseIdentifiers();
                 yield value;
             }

@@ -35,6 +35,8 @@ public final class Accumulators {
             case PERCENTILE_DISC -> new PercentileAccumulator(type, false);
             case GANGWAY_STATISTICS ->
                 new StatisticsAccumulator(call.argumentTypes().getFirst());
+            case APPROX_COUNT_DISTINCT ->
+                new DistinctSketchAccumulator(call.argumentTypes().getFirst());
             case MODE -> new ModeAccumulator(type);
             default -> createStatistic(call);
         };
@@ -46,7 +48,7 @@ public final class Accumulators {
                 call.resultType().kind() == TypeKind.NUMERIC
                         ? new NumericVarianceAccumulator(call)
                         : new MomentsAccumulator(call);
-            case RESULT, SUM_AND_COUNT, NONE ->
+            case RESULT, SUM_AND_COUNT, NONE, SKETCH ->
                 throw new IllegalArgumentException("no accumulator for " + call.function());
         };
     }

@@ -1,5 +1,7 @@
 package gangway.engine.window;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Buffers;
 import gangway.columnar.ConstantVectors;
 import gangway.columnar.Gatherer;
@@ -13,6 +15,7 @@ import gangway.engine.vector.Selections;
 import gangway.expression.WindowFunction;
 import gangway.plan.node.WindowCall;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the functions that copy a value from another row: it finds that row for a whole batch, and then gathers. */
 final class ValueEvaluator implements WindowEvaluator {
@@ -24,6 +27,7 @@ final class ValueEvaluator implements WindowEvaluator {
     private final Gatherer[] gatherers;
     private final VectorBuilder candidates;
     private final Gatherer resultGatherer;
+    private final @Nullable NonNullRows nonNullRows;
     private int[] positions = {};
     private int[] currentPositions = {};
     private boolean[] isMissing = {};
@@ -40,6 +44,9 @@ final class ValueEvaluator implements WindowEvaluator {
                         .getTypes()
                         .get(call.argumentColumns().get(index))));
         candidates = new VectorBuilder(call.resultType());
+        nonNullRows = call.function().ignoresNulls()
+                ? new NonNullRows(cursor.rows.pages(), call.argumentColumns().getFirst())
+                : null;
         resultGatherer = new Gatherer(call.resultType());
     }
 
@@ -51,6 +58,8 @@ final class ValueEvaluator implements WindowEvaluator {
         switch (call.function()) {
             case LAG -> findShiftedRows(-1);
             case LEAD -> findShiftedRows(1);
+            case LAG_IGNORE_NULLS -> findShiftedValues(-1, requireNonNull(nonNullRows));
+            case LEAD_IGNORE_NULLS -> findShiftedValues(1, requireNonNull(nonNullRows));
             default -> findFrameRows();
         }
         FlagLoops.flagEqual(positions, count, NO_ROW, isMissing);
@@ -103,6 +112,24 @@ final class ValueEvaluator implements WindowEvaluator {
         }
     }
 
+    private void findShiftedValues(int direction, NonNullRows rows) {
+        LongVector offsets = gatherers.length > 1 ? (LongVector) gatherCurrentArgument(1) : ConstantVectors.ONES;
+        for (int index = 0; index < cursor.count; index++) {
+            int position = cursor.position + index;
+            int start = cursor.partitions.getStarts()[index];
+            long distance = direction * offsets.values()[index];
+            if (offsets.isNull(index)) {
+                positions[index] = NO_ROW;
+            } else if (distance > 0) {
+                positions[index] = rows.findRow(position + 1, cursor.partitions.getEnds()[index], distance - 1);
+            } else {
+                positions[index] = distance == 0
+                        ? position
+                        : rows.findRow(start, position, rows.countRows(start, position) + distance);
+            }
+        }
+    }
+
     /** The JIT vectorizes this loop, which it would not if it computed with the loop's index. */
     private static void findPreviousRows(int[] starts, int firstPosition, int count, int[] positions) {
         int[] indexes = Selections.getIdentity();
@@ -114,7 +141,7 @@ final class ValueEvaluator implements WindowEvaluator {
 
     private void findFrameRows() {
         frame.moveToBatch();
-        if (gatherers.length == 1 && !frame.hasExclusion()) {
+        if (gatherers.length == 1 && !frame.hasExclusion() && nonNullRows == null) {
             int[] starts = frame.getBatchStarts();
             int[] ends = frame.getBatchEnds();
             int[] targets = positions;
@@ -133,12 +160,32 @@ final class ValueEvaluator implements WindowEvaluator {
             } else if (ordinals.values()[index] <= 0) {
                 throw new SqlException(
                         SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "argument of nth_value must be greater than zero");
+            } else if (nonNullRows != null) {
+                positions[index] = findFrameValue(nonNullRows, ordinals.values()[index] - 1);
             } else {
                 positions[index] = frame.findRow(
                         (call.function() == WindowFunction.LAST_VALUE ? frame.getRowCount() : ordinals.values()[index])
                                 - 1);
             }
         }
+    }
+
+    /** Returns the position of the frame's non-null value at the 0-based {@code valueIndex}, which counts from the end for {@code last_value}. */
+    private int findFrameValue(NonNullRows rows, long valueIndex) {
+        boolean isReversed = call.function() == WindowFunction.LAST_VALUE_IGNORE_NULLS;
+        long remaining = valueIndex;
+        for (int step = 0; step < FrameRanges.RANGE_COUNT; step++) {
+            int rangeIndex = isReversed ? FrameRanges.RANGE_COUNT - 1 - step : step;
+            int valueCount = rows.countRows(frame.getStart(rangeIndex), frame.getEnd(rangeIndex));
+            if (remaining < valueCount) {
+                return rows.findRow(
+                        frame.getStart(rangeIndex),
+                        frame.getEnd(rangeIndex),
+                        isReversed ? valueCount - 1 - remaining : remaining);
+            }
+            remaining -= valueCount;
+        }
+        return NO_ROW;
     }
 
     private Vector gatherCurrentArgument(int argumentIndex) {

@@ -77,7 +77,16 @@ final class WindowResults {
                 switch (builtin.function()) {
                     case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, NTILE ->
                         new RankingEvaluator(builtin, cursor);
-                    case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> new ValueEvaluator(builtin, cursor, frame);
+                    case LAG,
+                            LEAD,
+                            FIRST_VALUE,
+                            LAST_VALUE,
+                            NTH_VALUE,
+                            LAG_IGNORE_NULLS,
+                            LEAD_IGNORE_NULLS,
+                            FIRST_VALUE_IGNORE_NULLS,
+                            LAST_VALUE_IGNORE_NULLS,
+                            NTH_VALUE_IGNORE_NULLS -> new ValueEvaluator(builtin, cursor, frame);
                 };
         };
     }

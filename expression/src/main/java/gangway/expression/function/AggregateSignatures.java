@@ -23,8 +23,8 @@ final class AggregateSignatures {
                     .put("variance", AggregateFunction.VAR_SAMP)
                     .put("stddev", AggregateFunction.STDDEV_SAMP)
                     .buildOrThrow();
-    private static final ImmutableMap<String, WindowFunction> WINDOW_FUNCTIONS_BY_NAME =
-            indexByName(WindowFunction.values());
+    private static final ImmutableMap<String, WindowFunction> WINDOW_FUNCTIONS_BY_NAME = ImmutableMap.copyOf(
+            Maps.filterValues(indexByName(WindowFunction.values()), function -> !function.ignoresNulls()));
 
     private AggregateSignatures() {}
 
@@ -46,6 +46,7 @@ final class AggregateSignatures {
     static List<FunctionSignature> getOverloads(AggregateFunction function) {
         return switch (function) {
             case COUNT -> parseOverloads("(any?) int8");
+            case APPROX_COUNT_DISTINCT -> parseOverloads("(any) int8");
             case SUM ->
                 parseOverloads(
                         "(int2) int8",
@@ -94,9 +95,11 @@ final class AggregateSignatures {
             case ROW_NUMBER, RANK, DENSE_RANK -> parseOverloads("() int8");
             case PERCENT_RANK, CUME_DIST -> parseOverloads("() float8");
             case NTILE -> parseOverloads("(int4) int4");
-            case LAG, LEAD -> parseOverloads("(anyelement,int4?,anyelement?) anyelement");
-            case FIRST_VALUE, LAST_VALUE -> parseOverloads("(anyelement) anyelement");
-            case NTH_VALUE -> parseOverloads("(anyelement,int4) anyelement");
+            case LAG, LEAD, LAG_IGNORE_NULLS, LEAD_IGNORE_NULLS ->
+                parseOverloads("(anyelement,int4?,anyelement?) anyelement");
+            case FIRST_VALUE, LAST_VALUE, FIRST_VALUE_IGNORE_NULLS, LAST_VALUE_IGNORE_NULLS ->
+                parseOverloads("(anyelement) anyelement");
+            case NTH_VALUE, NTH_VALUE_IGNORE_NULLS -> parseOverloads("(anyelement,int4) anyelement");
         };
     }
 

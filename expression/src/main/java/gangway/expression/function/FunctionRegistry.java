@@ -4,8 +4,11 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
@@ -16,11 +19,13 @@ import gangway.expression.Expressions;
 import gangway.expression.Volatility;
 import gangway.expression.WindowFunction;
 import gangway.expression.kernel.Casts;
+import gangway.expression.library.DeclaredType;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import gangway.expression.library.FunctionSignature;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -92,6 +97,44 @@ public final class FunctionRegistry {
         return castTarget.isPresent()
                 ? TypeCoercion.coerce(arguments.getFirst(), castTarget.get(), CoercionContext.EXPLICIT)
                 : resolveCall(name, false, arguments);
+    }
+
+    /** Returns the one of {@code typesByOverload} that a call with {@code arguments} means, or throws 42883 or 42725. */
+    public static <T> ResolvedCall<T> chooseOverload(
+            String name, Map<T, List<DataType>> typesByOverload, List<Expression> arguments) {
+        List<T> overloads = List.copyOf(typesByOverload.keySet());
+        List<FunctionSignature> signatures = Streams.mapWithIndex(
+                        typesByOverload.values().stream(),
+                        (types, index) -> new FunctionSignature(
+                                Long.toString(index),
+                                name,
+                                types.stream()
+                                        .<DeclaredType>map(DeclaredType.Concrete::new)
+                                        .toList(),
+                                types.size(),
+                                false,
+                                new DeclaredType.Concrete(DataType.UNKNOWN)))
+                .toList();
+        ResolvedCall<FunctionSignature> call = new OverloadResolver(name, false, arguments).resolveCall(signatures);
+        return new ResolvedCall<>(overloads.get(signatures.indexOf(call.function())), call.arguments(), call.type());
+    }
+
+    /** Returns whether a built-in function or special form would take an unqualified call with arguments of {@code types}. */
+    public static boolean acceptsCall(String name, List<DataType> types) {
+        if (findKind(name).orElse(FunctionKind.SCALAR) != FunctionKind.SCALAR
+                || Set.of("coalesce", "grouping").contains(name)) {
+            return true;
+        }
+        try {
+            var _ = resolveFunction(
+                    name,
+                    types.stream()
+                            .<Expression>map(type -> new Expression.Constant(null, type))
+                            .toList());
+            return true;
+        } catch (SqlException exception) {
+            return exception.getState() != SqlState.UNDEFINED_FUNCTION;
+        }
     }
 
     /** Returns a set-returning call that numbers the rows of the set-returning function {@code name} from 1. */

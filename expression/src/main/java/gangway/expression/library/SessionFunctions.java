@@ -46,6 +46,8 @@ final class SessionFunctions {
             "pg_get_function_arguments(oid) text",
             "pg_get_function_identity_arguments(oid) text",
             "pg_get_function_result(oid) text",
+            "pg_get_functiondef(oid) text",
+            "pg_get_function_sqlbody(oid) text",
             "pg_get_indexdef(oid) text",
             "pg_get_indexdef(oid,int4,bool) text",
             "pg_get_partkeydef(oid) text",

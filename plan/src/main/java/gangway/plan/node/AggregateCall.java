@@ -61,6 +61,7 @@ public record AggregateCall(
                         ? List.of(DataType.BIGINT, getSumType(), getSquareSumType())
                         : Collections.nCopies(3, DataType.DOUBLE);
             case BIVARIATE_MOMENTS -> Collections.nCopies(6, DataType.DOUBLE);
+            case SKETCH -> List.of(DataType.TEXT);
             case NONE -> List.of();
         };
     }

@@ -40,7 +40,7 @@ public enum Determinism {
     public static Determinism classifyAggregate(
             AggregateFunction function, boolean isDistinct, List<DataType> argumentTypes, DataType resultType) {
         return switch (function) {
-            case COUNT, BOOL_AND, BOOL_OR -> DETERMINISTIC;
+            case COUNT, APPROX_COUNT_DISTINCT, BOOL_AND, BOOL_OR -> DETERMINISTIC;
             case MIN, MAX -> classifyDeduplication(argumentTypes);
             // The sums of floats have rounding errors. The variance of numerics comes from exact sums.
             case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->

@@ -106,7 +106,7 @@ record Measure(
 
     /** Returns whether the state is the result, so that merged states can be merged again. */
     boolean isStateResult() {
-        return orderBy.isEmpty() && toPlainCall().getStateTypes().size() == 1;
+        return orderBy.isEmpty() && function.getState() == AggregateFunction.State.RESULT;
     }
 
     /** Returns whether the result is exactly the same for any order of the rows. */

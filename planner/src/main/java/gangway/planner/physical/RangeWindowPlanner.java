@@ -216,7 +216,16 @@ final class RangeWindowPlanner {
                         addCarry(ROW_COUNT, ALL_ROWS));
             }
             case NTILE -> deriveTile(operands.get(builtin.argumentColumns().getFirst()));
-            case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> null;
+            case LAG,
+                    LEAD,
+                    FIRST_VALUE,
+                    LAST_VALUE,
+                    NTH_VALUE,
+                    LAG_IGNORE_NULLS,
+                    LEAD_IGNORE_NULLS,
+                    FIRST_VALUE_IGNORE_NULLS,
+                    LAST_VALUE_IGNORE_NULLS,
+                    NTH_VALUE_IGNORE_NULLS -> null;
         };
     }
 

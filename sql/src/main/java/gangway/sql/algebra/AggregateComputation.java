@@ -40,7 +40,9 @@ public record AggregateComputation(
 
     /** Returns whether the result for no rows is 0. For every other function it is NULL. */
     public boolean isCount() {
-        return function == AggregateFunction.COUNT || function == AggregateFunction.REGR_COUNT;
+        return function == AggregateFunction.COUNT
+                || function == AggregateFunction.REGR_COUNT
+                || function == AggregateFunction.APPROX_COUNT_DISTINCT;
     }
 
     /** Returns this call with the input order {@code keys}, or unchanged if its result does not depend on the order. */

@@ -132,6 +132,8 @@ public final class SortKeyComparisons {
         List<OrderKey> orderBy = call.orderBy();
         if (function == AggregateFunction.COUNT) {
             arguments = call.isDistinct() ? convertValues(arguments) : arguments;
+        } else if (function == AggregateFunction.APPROX_COUNT_DISTINCT) {
+            arguments = convertValues(arguments);
         } else if (function != AggregateFunction.ANY_VALUE
                 && function != AggregateFunction.ARRAY_AGG
                 && function != AggregateFunction.GANGWAY_STATISTICS

@@ -64,9 +64,14 @@ public record WindowComputation(
             return frameUsesPeers;
         }
         return switch (builtin) {
-            case ROW_NUMBER, NTILE, LAG, LEAD -> false;
+            case ROW_NUMBER, NTILE, LAG, LEAD, LAG_IGNORE_NULLS, LEAD_IGNORE_NULLS -> false;
             case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
-            case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> frameUsesPeers;
+            case FIRST_VALUE,
+                    LAST_VALUE,
+                    NTH_VALUE,
+                    FIRST_VALUE_IGNORE_NULLS,
+                    LAST_VALUE_IGNORE_NULLS,
+                    NTH_VALUE_IGNORE_NULLS -> frameUsesPeers;
         };
     }
 }

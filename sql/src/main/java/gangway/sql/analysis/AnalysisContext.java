@@ -8,6 +8,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.bound.BoundExpression.AggregateCall;
 import gangway.sql.bound.BoundExpression.SetReturningCall;
 import gangway.sql.bound.BoundExpression.Sublink;
@@ -16,8 +17,11 @@ import gangway.sql.bound.BoundTrees;
 import gangway.sql.bound.SizeLimits;
 import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SqlExpression;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +41,15 @@ final class AnalysisContext {
 
     /** The {@code WITH} items that are being bound, by their bodies. */
     final IdentityHashMap<QueryBody, RecursionAnalyzer> recursions = new IdentityHashMap<>();
+
+    /** The ids of the SQL functions whose queries are being bound. */
+    final Deque<Long> functionStack = new ArrayDeque<>();
+
+    /** Lists the overloads of a SQL function. A default or a constraint can call none. */
+    Function<QualifiedName, List<ViewDefinition>> functions = _ -> List.of();
+
+    /** The search path of the statement. */
+    List<String> searchPath = List.of();
 
     /** Resolves past reads; null if only the stored text of a view or a default is analyzed. */
     @Nullable
@@ -62,6 +75,11 @@ final class AnalysisContext {
         this.resultBody = resultBody;
         this.relations = relations;
         this.parameters = parameters;
+    }
+
+    void enableFunctions(RelationResolver resolver, List<String> statementPath) {
+        functions = resolver::listFunctions;
+        searchPath = statementPath;
     }
 
     /** Returns a new id for a volatile call or a subquery. */

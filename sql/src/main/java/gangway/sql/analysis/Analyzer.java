@@ -51,6 +51,7 @@ public final class Analyzer {
         AnalysisContext context = new AnalysisContext(
                 resultBody, relations::findRelation, new ParameterCollector(parameterTypes, normalized));
         context.pastRelations = relations;
+        context.enableFunctions(relations, searchPath);
         Scope root = Scope.createRoot(searchPath, false);
         if (statement instanceof Query query) {
             AnalyzedQuery result = new QueryAnalyzer(context).analyzeTypedQuery(query, root);

@@ -113,7 +113,8 @@ final class CallAnalyzer {
                         call.orderBy(),
                         true,
                         call.filter(),
-                        call.window())))
+                        call.window(),
+                        false)))
                 .toList();
         checkArgumentCount(call.name().getName(), !percentiles.isEmpty());
         Expression hasValues = new Expression.Not(new Expression.IsNull(SpecialForms.createCoalesce(percentiles)));
@@ -146,6 +147,12 @@ final class CallAnalyzer {
                     List.of(expressions.analyzeExpression(
                             new RegclassLiterals(context, scope).qualifyLiteral(literal))));
         }
+        if (!name.equals("make_interval") && call.arguments().stream().anyMatch(NamedArgument.class::isInstance)) {
+            FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);
+            if (functions.hasOverloads()) {
+                return functions.analyzeValue(functions.analyzeArguments());
+            }
+        }
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
                 : analyzeScalarArguments(name, call.arguments());
@@ -172,8 +179,23 @@ final class CallAnalyzer {
                 arguments.size() == 1 && Literals.isUnknown(arguments.getFirst())
                         ? new Expression.Constant("unknown", DataType.TEXT)
                         : FunctionRegistry.resolveFunction(name, arguments);
-            default -> assignId(FunctionRegistry.resolveFunction(name, arguments), call);
+            default -> resolveCall(name, call, arguments);
         };
+    }
+
+    /** No SQL function has parameter types that a built-in function of its name accepts, so only other calls search the catalog. */
+    private Expression resolveCall(String name, FunctionCall call, List<Expression> arguments) {
+        try {
+            return assignId(FunctionRegistry.resolveFunction(name, arguments), call);
+        } catch (SqlException exception) {
+            if (exception.getState() == SqlState.UNDEFINED_FUNCTION) {
+                FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);
+                if (functions.hasOverloads()) {
+                    return functions.analyzeValue(arguments);
+                }
+            }
+            throw exception;
+        }
     }
 
     private Expression assignId(Expression resolved, FunctionCall syntax) {

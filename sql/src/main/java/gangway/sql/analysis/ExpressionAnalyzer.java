@@ -223,6 +223,9 @@ final class ExpressionAnalyzer {
     }
 
     private Expression resolveParameter(int number) {
+        if (number <= scope.functionArguments().size()) {
+            return scope.functionArguments().get(number - 1);
+        }
         if (scope.isStoredText()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
         }

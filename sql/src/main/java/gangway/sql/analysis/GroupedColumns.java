@@ -97,6 +97,13 @@ final class GroupedColumns {
     private Expression replaceInChildren(Expression expression) {
         return switch (expression) {
             case Column column -> recordIfUngrouped(column);
+            case BoundExpression.FunctionCall call ->
+                new BoundExpression.FunctionCall(
+                        call.functionId(),
+                        call.arguments().stream()
+                                .map(argument -> replaceKeys(argument, call))
+                                .toList(),
+                        call.body());
             // A window key is a target, so even a constant one is the group key that it repeats.
             case WindowCall call ->
                 call.mapParts(

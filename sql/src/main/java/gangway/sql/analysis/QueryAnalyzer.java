@@ -66,6 +66,7 @@ final class QueryAnalyzer {
                         Constant.TRUE,
                         null,
                         Constant.TRUE,
+                        Constant.TRUE,
                         List.of(),
                         targets.getValues(),
                         fields.size(),

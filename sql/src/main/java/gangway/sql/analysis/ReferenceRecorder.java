@@ -9,6 +9,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.FromItem;
+import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,10 @@ final class ReferenceRecorder {
     /** A select list item whose name differs between a statement and a stored view. {@code view} is as in {@link RegclassLiteral}. */
     record RequiredAlias(@Nullable ViewDefinition view, int lastPosition, String name) {}
 
+    /** A call of a SQL function in the text of {@code view}. */
+    record FunctionUse(ViewDefinition view, ObjectName writtenName, ViewDefinition function) {}
+
+    private final List<FunctionUse> functionUses = new ArrayList<>();
     private final List<RequiredAlias> requiredAliases = new ArrayList<>();
     private final List<TableUse> tableUses = new ArrayList<>();
     private final List<RegclassLiteral> regclassLiterals = new ArrayList<>();
@@ -125,6 +130,16 @@ final class ReferenceRecorder {
         return tableUses.stream()
                 .filter(use -> use.view.id() == view.id() && use.table.equals(originalName))
                 .toList();
+    }
+
+    void recordFunctionUse(FunctionUse use) {
+        if (isRecording) {
+            functionUses.add(use);
+        }
+    }
+
+    List<FunctionUse> getFunctionUses(ViewDefinition view) {
+        return functionUses.stream().filter(use -> use.view.id() == view.id()).toList();
     }
 
     void recordWholeRow(List<Expression> values) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param commonTable the {@code WITH} item that this scope adds
  * @param isStoredText whether the text comes from the catalog, as for a view or default, and not from the statement
  * @param view the view whose query this scope is part of
+ * @param functionArguments the values of {@code $1} and so on, if this scope is part of a function's query
  */
 record Scope(
         @Nullable Scope parent,
@@ -27,7 +28,8 @@ record Scope(
         WithClause.@Nullable Item commonTable,
         List<String> searchPath,
         boolean isStoredText,
-        @Nullable ViewDefinition view) {
+        @Nullable ViewDefinition view,
+        List<Expression> functionArguments) {
     static Scope createRoot(List<String> searchPath, boolean isStoredText) {
         return createRoot(searchPath, isStoredText, null);
     }
@@ -45,11 +47,26 @@ record Scope(
                 null,
                 searchPath,
                 isStoredText,
-                view);
+                view,
+                List.of());
+    }
+
+    /** Returns the scope of a function that is called here. It sees only {@code parameters}, and continues this scope's levels. */
+    Scope createFunctionRoot(Namespace parameters, List<String> functionPath) {
+        return new Scope(
+                null,
+                parameters,
+                Clause.FROM,
+                new QueryBlock(block.level, Map.of()),
+                null,
+                functionPath,
+                true,
+                null,
+                Field.getValues(parameters.fields()));
     }
 
     Scope createChild(Namespace names, Clause childClause) {
-        return new Scope(this, names, childClause, block, null, searchPath, isStoredText, view);
+        return new Scope(this, names, childClause, block, null, searchPath, isStoredText, view, functionArguments);
     }
 
     Scope createBlock(Clause blockClause) {
@@ -66,15 +83,18 @@ record Scope(
                 null,
                 searchPath,
                 isStoredText,
-                view);
+                view,
+                functionArguments);
     }
 
     Scope addCommonTable(WithClause.Item table) {
-        return new Scope(this, Namespace.EMPTY, clause, block, table, searchPath, isStoredText, view);
+        return new Scope(
+                this, Namespace.EMPTY, clause, block, table, searchPath, isStoredText, view, functionArguments);
     }
 
     Scope withClause(Clause newClause) {
-        return new Scope(parent, namespace, newClause, block, commonTable, searchPath, isStoredText, view);
+        return new Scope(
+                parent, namespace, newClause, block, commonTable, searchPath, isStoredText, view, functionArguments);
     }
 
     /** Returns the innermost scope that satisfies {@code predicate}, or null. */

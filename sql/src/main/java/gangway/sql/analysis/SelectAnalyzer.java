@@ -2,12 +2,20 @@ package gangway.sql.analysis;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionKind;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.bound.BoundExpression.AggregateCall;
 import gangway.sql.bound.BoundExpression.ResultColumn;
+import gangway.sql.bound.BoundExpression.SetReturningCall;
+import gangway.sql.bound.BoundExpression.Sublink;
+import gangway.sql.bound.BoundExpression.WindowCall;
+import gangway.sql.bound.BoundTrees;
 import gangway.sql.bound.QueryTree;
 import gangway.sql.bound.QueryTree.Grouping;
 import gangway.sql.bound.QueryTree.SortKey;
@@ -51,7 +59,9 @@ final class SelectAnalyzer {
                 .expandClause(select.groupBy(), select.isGroupByDistinct());
         List<Integer> distinctOn = targetList.resolveDistinctOn(select.distinctOn(), sortKeys);
 
+        // The condition is grouped and gets its window keys like a target.
         List<Expression> targets = new ArrayList<>(targetList.getValues());
+        targets.add(analyzeQualify(results));
         Grouping grouping = null;
         if (!select.groupBy().isEmpty() || select.having() != null || scope.block().hasAggregates) {
             List<Integer> keyTargets =
@@ -73,6 +83,7 @@ final class SelectAnalyzer {
         }
         WindowKeys windowKeys = new WindowKeys(targets);
         targets.replaceAll(windowKeys::replaceKeys);
+        Expression qualify = targets.removeLast();
 
         // The fields of a composite result become further results, before the other targets.
         List<Integer> keyIndexes = QueryNodes.concatenate(Lists.transform(sortKeys, SortKey::targetIndex), distinctOn);
@@ -98,6 +109,7 @@ final class SelectAnalyzer {
                         where,
                         grouping,
                         having,
+                        qualify,
                         windowKeys.getKeys(),
                         List.copyOf(targets),
                         results.size() + hiddenResults.size(),
@@ -108,6 +120,42 @@ final class SelectAnalyzer {
                         select.isDistinct(),
                         distinctOn.stream().map(shift::applyAsInt).toList()),
                 fields);
+    }
+
+    /** A name means a column of {@code FROM} or, if there is none, a result column. */
+    private Expression analyzeQualify(List<Field> results) {
+        if (select.qualify() == null) {
+            return Constant.TRUE;
+        }
+        Scope qualifyScope = scope.createChild(new Namespace(List.of(), results), Clause.SELECT)
+                .createChild(source.namespace(), Clause.SELECT);
+        Expression condition =
+                new ExpressionAnalyzer(context, qualifyScope).analyzeCondition("QUALIFY", select.qualify());
+        Clause.rejectCalls(condition, "QUALIFY", FunctionKind.SET_RETURNING);
+        Set<Expression> resultCalls = Sets.newIdentityHashSet();
+        results.forEach(result -> Expressions.visitNodes(result.value(), node -> {
+            if (node instanceof WindowCall || node instanceof SetReturningCall) {
+                resultCalls.add(node);
+            }
+        }));
+        Expressions.visitNodes(condition, node -> {
+            if (node instanceof WindowCall || node instanceof AggregateCall) {
+                Expressions.getChildren(node)
+                        .forEach(operand ->
+                                Clause.rejectCalls(operand, "the arguments of a call in QUALIFY", FunctionKind.WINDOW));
+            } else if (node instanceof Sublink sublink) {
+                BoundTrees.visitQuery(
+                        sublink.query(),
+                        inner -> {
+                            if (resultCalls.contains(inner)) {
+                                throw SqlException.createUnsupported(
+                                        "a subquery in QUALIFY that reads the result column of a window function");
+                            }
+                        },
+                        _ -> {});
+            }
+        });
+        return condition;
     }
 
     private TargetList.SortMode getSortMode() {

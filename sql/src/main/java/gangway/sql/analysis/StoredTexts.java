@@ -50,8 +50,7 @@ public final class StoredTexts {
      */
     public static String bindQuery(
             String sql, RelationResolver relations, List<String> searchPath, SessionValues session) {
-        StoredTexts texts = new StoredTexts(relations::findRelation);
-        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        StoredTexts texts = analyzeNewQuery(sql, relations, searchPath);
         SqlEditor editor = new SqlEditor(sql);
         texts.context
                 .references
@@ -60,11 +59,22 @@ public final class StoredTexts {
         return texts.replaceLiterals(editor, session);
     }
 
+    /** Returns the relations and functions that {@code sql} names, without those that the functions read. */
+    public static List<Relation> listReadRelations(String sql, RelationResolver relations, List<String> searchPath) {
+        return List.copyOf(analyzeNewQuery(sql, relations, searchPath).context.readRelations);
+    }
+
+    private static StoredTexts analyzeNewQuery(String sql, RelationResolver relations, List<String> searchPath) {
+        StoredTexts texts = new StoredTexts(relations::findRelation);
+        texts.context.enableFunctions(relations, searchPath);
+        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        return texts;
+    }
+
     /** Returns the relations that the {@code regclass} literals of {@code sql} name. */
     public static List<Relation> listRegclassRelations(
             String sql, RelationResolver relations, List<String> searchPath) {
-        StoredTexts texts = new StoredTexts(relations::findRelation);
-        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        StoredTexts texts = analyzeNewQuery(sql, relations, searchPath);
         return List.copyOf(texts.context.references.getRegclassRelations(null).values());
     }
 
@@ -125,7 +135,7 @@ public final class StoredTexts {
         StoredTexts texts = new StoredTexts(
                 name -> {
                     Relation relation = relations.apply(name);
-                    return relation instanceof ViewDefinition inner
+                    return relation instanceof ViewDefinition inner && inner.function() == null
                             ? new TableDefinition(
                                     inner.id(), inner.name(), inner.columns(), new Distribution.Replicated())
                             : relation;

@@ -58,7 +58,9 @@ final class TableAnalyzer {
                         && candidate.commonTable().getName().equals(name));
         if (reference.version() != null && (owner != null || scope.isStoredText())) {
             throw SqlException.createUnsupported(
-                    owner != null ? "a past read of a WITH query" : "a past read in the definition of a view");
+                    owner != null
+                            ? "a past read of a WITH query"
+                            : "a past read in the definition of a view or function");
         }
         if (owner != null) {
             return requireNonNull(owner.commonTable()).createSource(scope, reference.alias());
@@ -119,7 +121,7 @@ final class TableAnalyzer {
 
     Source readRelation(Relation relation, FromItem.@Nullable Alias alias) {
         // A view reads its tables with the privileges of its owner.
-        if (!scope.isStoredText()) {
+        if (scope.view() == null) {
             context.readRelations.add(relation);
         }
         RelationRows rows = expandRelation(relation);
@@ -192,7 +194,7 @@ final class TableAnalyzer {
         for (QualifiedName candidate : listCandidateNames(name)) {
             QualifiedName currentName = currentNames.apply(candidate);
             Relation relation = currentName == null ? null : context.relations.apply(currentName);
-            if (relation != null) {
+            if (relation != null && !ViewDefinition.isFunction(relation)) {
                 return relation;
             }
         }

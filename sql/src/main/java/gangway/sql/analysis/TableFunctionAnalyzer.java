@@ -60,6 +60,14 @@ final class TableFunctionAnalyzer {
         if (table != null) {
             return tables.readRelation(table, function.alias());
         }
+        if (FunctionRegistry.findKind(name).isEmpty()
+                && !JSON_MEMBERS.matcher(name).matches()
+                && !JSON_RECORDS.matcher(name).matches()) {
+            FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, function.call());
+            if (functions.hasSetReturningOverload()) {
+                return functions.analyzeRows(function);
+            }
+        }
 
         List<Expression> values =
                 JSON_RECORDS.matcher(name).matches() || !function.columnTypes().isEmpty()

@@ -47,6 +47,10 @@ public final class TypeNames {
 
     private TypeNames() {}
 
+    public static boolean isBuiltIn(TypeName name) {
+        return name.isArray() || KINDS_BY_NAME.containsKey(name.name());
+    }
+
     public static DataType resolveType(TypeName name) {
         DataType type =
                 AnalysisContext.locateErrors(name.position(), () -> resolveScalarType(name.name(), name.modifiers()));

@@ -57,6 +57,12 @@ final class ViewFormatter {
         references
                 .getRequiredAliases(view)
                 .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
+        for (ReferenceRecorder.FunctionUse use : references.getFunctionUses(view)) {
+            QualifiedName signature = use.function().name();
+            String prefix = isVisible.test(signature) ? "" : quoter.apply(signature.schema()) + ".";
+            editor.replaceName(
+                    use.writtenName(), prefix + quoter.apply(use.writtenName().getName()));
+        }
         references.getTableReads(view).forEach(this::replaceTable);
         // An expansion needs all aliases, and overwrites the replacement of its qualifier.
         references.getTableReads(view).stream()

@@ -8,6 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.expression.WindowFunction;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
@@ -50,7 +51,7 @@ final class WindowAnalyzer {
                         SqlState.WRONG_OBJECT_TYPE,
                         "OVER specified, but " + name + " is not a window function nor an aggregate function");
         };
-        if (resolved.function() instanceof AggregateFunction function && function.isOrderedSet()) {
+        if (resolved.function() instanceof AggregateFunction aggregate && aggregate.isOrderedSet()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for aggregate " + name);
         }
         WindowSpecification window = inheritClauses(
@@ -72,9 +73,17 @@ final class WindowAnalyzer {
             throw SqlException.createUnsupported(
                     name + " with EXCLUDE TIES in a ROWS frame that lacks the current row");
         }
+        Enum<?> function = resolved.function();
+        if (call.ignoresNulls()) {
+            function = function instanceof WindowFunction builtin ? builtin.findFormIgnoringNulls() : null;
+            if (function == null) {
+                throw new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "function %s does not allow IGNORE NULLS".formatted(name));
+            }
+        }
         Expression filter = expressions.analyzeCondition("FILTER", call.filter());
         return new WindowCall(
-                new WindowComputation(resolved.function(), resolved.arguments(), filter, frame, resolved.type()),
+                new WindowComputation(function, resolved.arguments(), filter, frame, resolved.type()),
                 partitionBy,
                 orderBy);
     }

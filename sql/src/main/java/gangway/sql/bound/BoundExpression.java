@@ -69,6 +69,22 @@ public sealed interface BoundExpression extends Expression.Extension {
         }
     }
 
+    /** A call of the SQL function {@code functionId}. {@code body} reads the {@code arguments} as {@link FunctionArgument}s. */
+    record FunctionCall(long functionId, List<Expression> arguments, Expression body) implements BoundExpression {
+        @Override
+        public DataType type() {
+            return body.type();
+        }
+
+        @Override
+        public Expression mapChildren(UnaryOperator<Expression> mapper) {
+            return new FunctionCall(functionId, arguments.stream().map(mapper).toList(), mapper.apply(body));
+        }
+    }
+
+    /** An argument of the innermost call whose body has this node. {@code depth} counts the bodies around that call. */
+    record FunctionArgument(int depth, int index, DataType type) implements BoundExpression {}
+
     record NullIf(Expression left, Expression right, DataType type) implements BoundExpression {
         @Override
         public Expression mapChildren(UnaryOperator<Expression> mapper) {

@@ -48,6 +48,9 @@ public sealed interface BoundItem {
     record TableFunction(int number, List<Expression> arguments, List<Expression> columns, boolean hasOrdinality)
             implements BoundItem {}
 
+    /** A call of a SQL function. {@code query} reads the {@code arguments} as {@link BoundExpression.FunctionArgument}s. */
+    record FunctionScan(int number, List<Expression> arguments, QueryTree query) implements BoundItem {}
+
     record Join(JoinKind kind, BoundItem left, BoundItem right, Expression condition) implements BoundItem {}
 
     /** {@code TABLESAMPLE}. {@code condition} is a volatile call whose argument is the percentage. */

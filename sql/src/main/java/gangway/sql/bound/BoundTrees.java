@@ -128,6 +128,7 @@ public final class BoundTrees {
         return Expressions.containsNode(
                 expression,
                 node -> node instanceof Column
+                        || node instanceof BoundExpression.FunctionArgument
                         || node instanceof Sublink
                         || node instanceof AggregateCall
                         || node instanceof GroupingCall
@@ -154,6 +155,7 @@ public final class BoundTrees {
                                         mapList(select.grouping().keys()),
                                         select.grouping().sets()),
                         mapper.apply(select.having()),
+                        mapper.apply(select.qualify()),
                         mapList(select.windowKeys()),
                         mapList(select.targets()),
                         select.resultCount(),
@@ -211,6 +213,8 @@ public final class BoundTrees {
                         mapList(function.arguments()),
                         mapList(function.columns()),
                         function.hasOrdinality());
+            case BoundItem.FunctionScan scan ->
+                new BoundItem.FunctionScan(scan.number(), mapList(scan.arguments()), mapQuery(scan.query()));
             case BoundItem.Join join ->
                 new BoundItem.Join(
                         join.kind(), mapItem(join.left()), mapItem(join.right()), mapper.apply(join.condition()));

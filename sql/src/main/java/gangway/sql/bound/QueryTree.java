@@ -16,6 +16,7 @@ public sealed interface QueryTree {
      * A query block. A write is a block whose results are the rows to write.
      *
      * @param having is TRUE if the block has none
+     * @param qualify filters the rows after the windows, and is TRUE if the block has none
      * @param windowKeys the volatile keys of the windows, which are computed once, after the grouping
      * @param targets the {@code resultCount} result columns, followed by the other values that {@code orderBy} and {@code distinctOn} need
      * @param distinctOn indexes of {@code targets}
@@ -26,6 +27,7 @@ public sealed interface QueryTree {
             Expression where,
             @Nullable Grouping grouping,
             Expression having,
+            Expression qualify,
             List<Expression> windowKeys,
             List<Expression> targets,
             int resultCount,
@@ -40,6 +42,7 @@ public sealed interface QueryTree {
                     from,
                     where,
                     null,
+                    Constant.TRUE,
                     Constant.TRUE,
                     List.of(),
                     results,

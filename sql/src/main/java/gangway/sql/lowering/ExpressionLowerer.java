@@ -13,6 +13,7 @@ import gangway.plan.node.WindowFrame;
 import gangway.sql.algebra.AggregateComputation;
 import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.WindowComputation;
+import gangway.sql.bound.BoundExpression;
 import gangway.sql.bound.BoundExpression.AggregateCall;
 import gangway.sql.bound.BoundExpression.Column;
 import gangway.sql.bound.BoundExpression.GroupKey;
@@ -92,6 +93,9 @@ final class ExpressionLowerer {
             case SetReturningCall call ->
                 frame.calls.setReturningCalls.computeIfAbsent(
                         lowerOperands(call.call()), _ -> context.allocator.createColumn(call.type()));
+            case BoundExpression.FunctionCall call ->
+                context.functions.lowerCall(lowerExpressions(call.arguments()), () -> lowerExpression(call.body()));
+            case BoundExpression.FunctionArgument argument -> context.functions.getArgument(argument.index());
             case Case _, SimpleCase _, Coalesce _, And _, Or _ -> lowerConditional(node);
             case Call _ -> recordCall((Call) lowerOperands(node), node);
             default -> Expansions.expandNode(lowerOperands(node), context::bindOperand);

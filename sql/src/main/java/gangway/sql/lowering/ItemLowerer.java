@@ -41,6 +41,12 @@ final class ItemLowerer {
             case BoundItem.WorkTableScan scan ->
                 defineItem(scan.number(), context.commonTables.readWorkTable(scan, frame));
             case BoundItem.TableFunction function -> defineItem(function.number(), lowerFunction(function));
+            case BoundItem.FunctionScan scan ->
+                defineItem(
+                        scan.number(),
+                        context.functions.lowerScan(
+                                new ExpressionLowerer(context, frame).lowerExpressions(scan.arguments()),
+                                () -> new QueryLowerer(context).lowerTypedQuery(scan.query(), frame)));
             case BoundItem.Join join -> {
                 QueryNode left = lowerItem(join.left()).node();
                 QueryNode right = lowerItem(join.right()).node();

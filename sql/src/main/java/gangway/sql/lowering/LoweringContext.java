@@ -35,6 +35,7 @@ final class LoweringContext {
     final Map<Expression, Lowering.StoredColumn> storedColumns = new HashMap<>();
     final Demands demands = new Demands(this);
     final CommonTables commonTables = new CommonTables(this);
+    final FunctionInliner functions = new FunctionInliner(this);
     final CallPlacements placements = new CallPlacements();
     final SettingAccesses settings = new SettingAccesses();
 
@@ -83,9 +84,13 @@ final class LoweringContext {
     /** Returns a new column that holds the volatile {@code value}, and is computed where it is first used. */
     private Expression shareValue(Expression value) {
         Definition<Expression> definition = allocator.defineColumn(value);
-        subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
+        addSharedValue(definition);
         allocator.addVolatileOperand(definition.column());
         return definition.column();
+    }
+
+    void addSharedValue(Definition<Expression> definition) {
+        subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
     }
 
     /** Returns the columns that must be available where the subquery with the result {@code resultId} is joined. */

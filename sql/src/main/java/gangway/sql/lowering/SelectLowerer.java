@@ -57,6 +57,7 @@ final class SelectLowerer {
         frame.windowKeys = Definition.getColumns(windowKeys);
         List<Expression> results = expressions.lowerExpressions(select.targets().subList(0, select.resultCount()));
         Expression having = expressions.lowerCondition(select.having());
+        Expression qualify = expressions.lowerCondition(select.qualify());
         List<Expression> targets = QueryNodes.concatenate(
                 results,
                 expressions.lowerExpressions(select.targets()
@@ -72,6 +73,7 @@ final class SelectLowerer {
         List<Definition<Expression>> preparedKeys = Definition.mapValues(windowKeys, builder::prepareExpression);
         builder.addOperator(input -> QueryNodes.addColumns(input, preparedKeys));
         new WindowBuilder(builder, inputOrder).addWindows(frame.calls.windows);
+        builder.addFilter(qualify);
 
         List<OrderKey> ordering = select.orderBy().stream()
                 .map(key -> new OrderKey(targets.get(key.targetIndex()), key.isDescending(), key.isNullsFirst()))

@@ -42,8 +42,18 @@ public sealed interface AdministrationStatement extends Statement {
             List<String> privileges,
             PrivilegeTarget target,
             List<ObjectName> objects,
+            List<SchemaStatement.FunctionName> functions,
             List<String> grantees)
-            implements AdministrationStatement {}
+            implements AdministrationStatement {
+        ChangePrivileges(
+                boolean isGrant,
+                List<String> privileges,
+                PrivilegeTarget target,
+                List<ObjectName> objects,
+                List<String> grantees) {
+            this(isGrant, privileges, target, objects, List.of(), grantees);
+        }
+    }
 
     /** {@code ALTER DEFAULT PRIVILEGES [FOR ROLE team] IN SCHEMA}, whose change has the target {@code FUTURE_TABLES_IN_SCHEMA}. */
     record AlterDefaultPrivileges(@Nullable String team, ChangePrivileges change) implements AdministrationStatement {}
@@ -52,6 +62,8 @@ public sealed interface AdministrationStatement extends Statement {
         TABLE,
         SCHEMA,
         LOCATION,
+        /** The named functions, and all those of the named schemas. */
+        FUNCTIONS,
         ALL_TABLES_IN_SCHEMA,
         FUTURE_TABLES_IN_SCHEMA
     }

@@ -147,8 +147,20 @@ final class AdministrationStatementParser {
             }
             return new AdministrationStatement.ChangeSchemaCreation(isGrant, parseGrantees(isGrant));
         }
+        if (tokens.isAt("function") && tokens.peek(1).isIdentifier()) {
+            tokens.expect("function");
+            return new ChangePrivileges(
+                    isGrant,
+                    names,
+                    PrivilegeTarget.FUNCTIONS,
+                    List.of(),
+                    tokens.parseList(new FunctionStatementParser(tokens, expressions)::parseName),
+                    parseGrantees(isGrant));
+        }
         PrivilegeTarget target = PrivilegeTarget.TABLE;
-        if (tokens.accept("all", "tables", "in", "schema")) {
+        if (tokens.accept("all", "functions", "in", "schema")) {
+            target = PrivilegeTarget.FUNCTIONS;
+        } else if (tokens.accept("all", "tables", "in", "schema")) {
             target = PrivilegeTarget.ALL_TABLES_IN_SCHEMA;
         } else if (tokens.isAt("location")
                 && !Set.of("to", "from", ",", ".").contains(tokens.peek(1).getSyntax())) {

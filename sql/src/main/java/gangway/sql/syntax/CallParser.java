@@ -27,9 +27,10 @@ final class CallParser {
     }
 
     boolean isAtCall() {
+        int nameLength = !tokens.peek(1).matches(".") ? 1 : tokens.peek(3).matches(".") ? 5 : 3;
         return tokens.peek().isLabel()
                 && Keywords.isAllowedAsFunctionName(tokens.peek().getSyntax())
-                && tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(");
+                && tokens.peek(nameLength).matches("(");
     }
 
     FunctionCall parseCall() {
@@ -44,7 +45,11 @@ final class CallParser {
         boolean isDistinct = !tokens.accept("all") && tokens.accept("distinct");
         List<SqlExpression> arguments = tokens.isAt(")") && !isDistinct ? List.of() : parseArguments(name.toString());
         List<SortItem> orderBy = expressions.parseOptionalOrderBy();
+        boolean ignoresNulls = parseNullTreatment();
         tokens.expect(")");
+        if (tokens.peek(2).matches("over")) {
+            ignoresNulls |= parseNullTreatment();
+        }
         boolean isWithinGroup = orderBy.isEmpty() && tokens.accept("within", "group");
         if (isWithinGroup) {
             orderBy = tokens.parseParenthesized(expressions::parseOptionalOrderBy);
@@ -55,6 +60,9 @@ final class CallParser {
             filter = expressions.parseExpression();
             tokens.expect(")");
         }
+        if (ignoresNulls && !tokens.isAt("over")) {
+            throw tokens.createUnsupported("IGNORE NULLS without OVER");
+        }
         return new FunctionCall(
                 name,
                 arguments,
@@ -62,7 +70,13 @@ final class CallParser {
                 orderBy,
                 isWithinGroup,
                 filter,
-                tokens.accept("over") ? parseOver() : null);
+                tokens.accept("over") ? parseOver() : null,
+                ignoresNulls);
+    }
+
+    /** Returns whether NULLs are ignored. */
+    private boolean parseNullTreatment() {
+        return !tokens.accept("respect", "nulls") && tokens.accept("ignore", "nulls");
     }
 
     private List<SqlExpression> parseArguments(String functionName) {

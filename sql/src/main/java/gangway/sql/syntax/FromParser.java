@@ -10,6 +10,7 @@ import gangway.sql.syntax.FromItem.TableFunction;
 import gangway.sql.syntax.FromItem.TableReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the items of {@code FROM}. */
@@ -134,8 +135,28 @@ final class FromParser {
     }
 
     private @Nullable Alias parseOptionalAlias() {
-        return tokens.accept("as") || (tokens.peek().isIdentifier() && !tokens.isAtDistribution())
+        return tokens.accept("as")
+                        || (tokens.peek().isIdentifier() && !tokens.isAtDistribution() && !isAtQualifyClause())
                 ? new Alias(tokens.parseIdentifier(), tokens.parseOptionalColumnNames())
                 : null;
+    }
+
+    /** PostgreSQL does not reserve the word, so it is an alias unless an expression follows that could not follow an alias. */
+    private boolean isAtQualifyClause() {
+        if (!tokens.isAt("qualify")) {
+            return false;
+        }
+        Token next = tokens.peek(1);
+        if (next.matches("(")) {
+            return !Set.of(",", ")").contains(tokens.peek(3).getSyntax());
+        }
+        return next.isIdentifier()
+                ? !Set.of("by", "replicated", "randomly")
+                                .contains(tokens.peek(2).getSyntax())
+                        && !next.matches("qualify")
+                : next.kind() == Token.Kind.NUMBER
+                        || next.kind() == Token.Kind.STRING
+                        || next.kind() == Token.Kind.PARAMETER
+                        || Set.of("not", "case", "cast", "-").contains(next.getSyntax());
     }
 }

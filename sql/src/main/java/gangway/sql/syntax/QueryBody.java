@@ -16,7 +16,8 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Val
             List<GroupingElement> groupBy,
             boolean isGroupByDistinct,
             @Nullable SqlExpression having,
-            Map<String, WindowSpecification> windows)
+            Map<String, WindowSpecification> windows,
+            @Nullable SqlExpression qualify)
             implements QueryBody {}
 
     record ValuesList(List<List<SqlExpression>> rows) implements QueryBody {}

@@ -200,7 +200,7 @@ final class QueryParser {
                     List.of(new SelectItem(new Star(List.of(), tokens.getPosition()), null, tokens.getPosition()));
             List<FromItem> from = List.of(new FromItem.TableReference(
                     tokens.parseQualifiedName(), null, FromParser.parseOptionalVersion(tokens, getExpressionParser())));
-            return new Select(false, List.of(), items, from, null, List.of(), false, null, Map.of());
+            return new Select(false, List.of(), items, from, null, List.of(), false, null, Map.of(), null);
         }
         return tokens.parseNested(this::parseSelect);
     }
@@ -228,8 +228,20 @@ final class QueryParser {
             groupBy = tokens.parseList(groupByParser::parseGroupingElement);
         }
         SqlExpression having = expressions.parseOptionalClause("having");
+        // Other systems differ in whether QUALIFY precedes or follows WINDOW.
+        SqlExpression qualify = expressions.parseOptionalClause("qualify");
+        Map<String, WindowSpecification> windows = parseOptionalWindows();
         return new Select(
-                isDistinct, distinctOn, items, from, where, groupBy, isGroupByDistinct, having, parseOptionalWindows());
+                isDistinct,
+                distinctOn,
+                items,
+                from,
+                where,
+                groupBy,
+                isGroupByDistinct,
+                having,
+                windows,
+                qualify == null ? expressions.parseOptionalClause("qualify") : qualify);
     }
 
     private IntoClause parseInto() {

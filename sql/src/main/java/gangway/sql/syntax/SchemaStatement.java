@@ -1,5 +1,6 @@
 package gangway.sql.syntax;
 
+import gangway.plan.catalog.FunctionHeader;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +72,58 @@ public sealed interface SchemaStatement extends Statement {
 
     record UndropTable(ObjectName name) implements HistoryStatement {}
 
+    record CreateMaterializedView(CreateTableAs definition) implements SchemaStatement {}
+
+    record RefreshMaterializedView(ObjectName name, boolean withData) implements SchemaStatement {}
+
+    /** A statement about SQL functions. */
+    sealed interface FunctionStatement extends SchemaStatement {}
+
+    /**
+     * {@code CREATE FUNCTION}.
+     *
+     * @param columns the result, unless {@code resultRelation} gives it
+     * @param searchPath null without {@code SET search_path}
+     */
+    record CreateFunction(
+            ObjectName name,
+            boolean orReplace,
+            List<FunctionParameter> parameters,
+            FunctionHeader.Result result,
+            List<FunctionParameter> columns,
+            @Nullable ObjectName resultRelation,
+            String querySql,
+            boolean hasStringBody,
+            @Nullable List<String> searchPath,
+            boolean isStrict,
+            FunctionHeader.Volatility volatility)
+            implements FunctionStatement {}
+
+    record DropFunction(List<FunctionName> names, boolean ifExists, boolean isCascade) implements FunctionStatement {}
+
+    record AlterFunction(FunctionName name, AlterAction action) implements FunctionStatement {}
+
+    record CommentOnFunction(FunctionName name, @Nullable String text) implements FunctionStatement {}
+
+    /** {@code parameters} is null if the statement lists none, and so means the only function of that name. */
+    record FunctionName(ObjectName name, @Nullable List<FunctionParameter> parameters) {}
+
+    /** {@code name} is empty if the parameter has none. */
+    record FunctionParameter(
+            String name, TypeName type, @Nullable String defaultText) {}
+
     enum ObjectKind {
         TABLE,
         VIEW,
+        MATERIALIZED_VIEW,
         SCHEMA,
-        INDEX
+        INDEX;
+
+        /** Returns the keywords. */
+        @Override
+        public String toString() {
+            return name().replace('_', ' ');
+        }
     }
 
     /** An element of {@code CREATE TABLE} that adds columns. */
@@ -109,6 +157,13 @@ public sealed interface SchemaStatement extends Statement {
             boolean isReplicated,
             List<ClusterItem> clusterItems) {
         static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false, List.of());
+
+        /** Returns this layout with the key {@code columnNames}, unless it has a key or is replicated. */
+        public TableLayout withDefaultKey(List<String> columnNames) {
+            return isReplicated || !distributionColumns.isEmpty()
+                    ? this
+                    : new TableLayout(options, dropsOnCommit, columnNames, false, clusterItems);
+        }
 
         public TableLayout withoutOption(String name) {
             return new TableLayout(

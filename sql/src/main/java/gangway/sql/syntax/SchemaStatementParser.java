@@ -38,7 +38,6 @@ final class SchemaStatementParser {
             "domain",
             "extension",
             "foreign",
-            "function",
             "operator",
             "policy",
             "procedure",
@@ -57,19 +56,22 @@ final class SchemaStatementParser {
     private final TokenCursor tokens;
     private final QueryParser queries;
     private final TableElementParser elements;
+    private final FunctionStatementParser functions;
 
     SchemaStatementParser(TokenCursor tokens, QueryParser queries) {
         this.tokens = tokens;
         this.queries = queries;
         this.elements = new TableElementParser(tokens, queries.getExpressionParser());
+        this.functions = new FunctionStatementParser(tokens, queries.getExpressionParser());
     }
 
     SchemaStatement parseStatement() {
         String verb = tokens.next().value();
         return switch (verb) {
             case "create" -> parseCreate();
-            case "alter" -> parseAlter();
-            case "drop" -> parseDrop();
+            case "alter" -> tokens.accept("function") ? functions.parseAlter(elements) : parseAlter();
+            case "drop" -> tokens.accept("function") ? functions.parseDrop(elements) : parseDrop();
+            case "refresh" -> parseRefresh();
             case "truncate" -> parseTruncate();
             case "comment" -> parseComment();
             default -> parseMaintain(verb.equals("vacuum") ? "VACUUM" : "ANALYZE");
@@ -77,7 +79,9 @@ final class SchemaStatementParser {
     }
 
     private ObjectKind parseObjectKind(String command) {
-        tokens.rejectFeature("materialized", "view");
+        if (tokens.accept("materialized", "view")) {
+            return ObjectKind.MATERIALIZED_VIEW;
+        }
         if (UNSUPPORTED_OBJECT_KEYWORDS.contains(tokens.peek().getSyntax())) {
             throw tokens.createUnsupported(
                     command + " " + Ascii.toUpperCase(tokens.peek().value()));
@@ -90,6 +94,9 @@ final class SchemaStatementParser {
             return parseCreateIndex(true);
         }
         boolean orReplace = tokens.accept("or", "replace");
+        if (tokens.accept("function")) {
+            return functions.parseCreate(orReplace);
+        }
         tokens.acceptAny("global", "local", "unlogged");
         boolean isTemporary = tokens.acceptAny("temporary", "temp");
         ObjectKind kind = parseObjectKind("CREATE");
@@ -102,6 +109,11 @@ final class SchemaStatementParser {
         return switch (kind) {
             case TABLE -> parseCreateTable(isTemporary);
             case VIEW -> parseCreateView(isTemporary, orReplace);
+            case MATERIALIZED_VIEW -> {
+                boolean ifNotExists = tokens.accept("if", "not", "exists");
+                yield new SchemaStatement.CreateMaterializedView(
+                        parseCreateTableAs(tokens.parseQualifiedName(), false, ifNotExists));
+            }
             case INDEX -> parseCreateIndex(false);
             case SCHEMA -> {
                 boolean ifNotExists = tokens.accept("if", "not", "exists");
@@ -137,12 +149,7 @@ final class SchemaStatementParser {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         ObjectName name = tokens.parseQualifiedName();
         if (!tokens.isAt("(") || tokens.peek(2).matches(",") || tokens.peek(2).matches(")")) {
-            List<String> columnNames = tokens.parseOptionalColumnNames();
-            TableLayout layout = parseLayout();
-            NestedStatement query = parseDefiningQuery();
-            boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
-            return new CreateTableAs(
-                    name, isTemporary, ifNotExists, columnNames, parseRowPlacement(layout), query, withData);
+            return parseCreateTableAs(name, isTemporary, ifNotExists);
         }
         List<SchemaStatement.ColumnSource> columns = new ArrayList<>();
         List<Constraint> constraints = new ArrayList<>();
@@ -159,6 +166,25 @@ final class SchemaStatementParser {
         tokens.expect(")");
         return new CreateTable(
                 name, isTemporary, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parseLayout());
+    }
+
+    private CreateTableAs parseCreateTableAs(ObjectName name, boolean isTemporary, boolean ifNotExists) {
+        List<String> columnNames = tokens.parseOptionalColumnNames();
+        TableLayout layout = parseLayout();
+        NestedStatement query = parseDefiningQuery();
+        boolean withData = parseWithData();
+        return new CreateTableAs(
+                name, isTemporary, ifNotExists, columnNames, parseRowPlacement(layout), query, withData);
+    }
+
+    private boolean parseWithData() {
+        return tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    }
+
+    private SchemaStatement parseRefresh() {
+        tokens.expect("materialized", "view");
+        tokens.accept("concurrently"); // No refresh blocks a reader.
+        return new SchemaStatement.RefreshMaterializedView(tokens.parseQualifiedName(), parseWithData());
     }
 
     private TableLayout parseLayout() {
@@ -272,8 +298,11 @@ final class SchemaStatementParser {
         return new Truncate(tables);
     }
 
-    private Comment parseComment() {
+    private SchemaStatement parseComment() {
         tokens.expect("on");
+        if (tokens.accept("function")) {
+            return new SchemaStatement.CommentOnFunction(functions.parseName(), parseCommentText());
+        }
         if (!tokens.accept("column")) {
             return new Comment(parseObjectKind("COMMENT ON"), tokens.parseQualifiedName(), null, parseCommentText());
         }

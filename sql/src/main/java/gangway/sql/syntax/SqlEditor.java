@@ -54,6 +54,10 @@ public final class SqlEditor {
         replaceTokens(index, index + 2 * (partCount - 1), text);
     }
 
+    public void replaceName(ObjectName name, String text) {
+        replaceTokens(getTokenIndex(name.position()), findLastPartIndex(name), text);
+    }
+
     public void replaceString(int position, String value) {
         int index = getTokenIndex(position);
         replaceTokens(index, index, "'" + value.replace("'", "''") + "'");

@@ -115,12 +115,13 @@ public sealed interface SqlExpression {
             List<SortItem> orderBy,
             boolean isWithinGroup,
             @Nullable SqlExpression filter,
-            @Nullable WindowSpecification window)
+            @Nullable WindowSpecification window,
+            boolean ignoresNulls)
             implements SqlExpression {
 
         public static FunctionCall of(String name, List<SqlExpression> arguments, int position) {
             return new FunctionCall(
-                    new ObjectName(List.of(name), position), arguments, false, List.of(), false, null, null);
+                    new ObjectName(List.of(name), position), arguments, false, List.of(), false, null, null, false);
         }
 
         @Override

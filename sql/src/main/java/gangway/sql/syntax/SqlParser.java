@@ -63,7 +63,7 @@ public final class SqlParser {
                                 || tokens.isAt("alter", "default", "privileges")
                         ? parseAdministrationStatement()
                         : new SchemaStatementParser(tokens, queries).parseStatement();
-            case "truncate", "comment", "analyze", "analyse", "vacuum" ->
+            case "truncate", "comment", "analyze", "analyse", "vacuum", "refresh" ->
                 new SchemaStatementParser(tokens, queries).parseStatement();
             case "grant", "revoke", "cancel", "erase" -> parseAdministrationStatement();
             case "set",
@@ -89,7 +89,7 @@ public final class SqlParser {
                     "unlisten" -> new SessionStatementParser(tokens, queries).parseStatement();
             case "copy" -> new DataStatementParser(tokens, queries).parseCopy();
             case "explain" -> parseExplain();
-            case "call", "checkpoint", "cluster", "do", "listen", "load", "notify", "reassign", "refresh", "reindex" ->
+            case "call", "checkpoint", "cluster", "do", "listen", "load", "notify", "reassign", "reindex" ->
                 throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
             default -> parseDataStatement();
         };

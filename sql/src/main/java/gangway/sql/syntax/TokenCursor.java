@@ -257,6 +257,11 @@ final class TokenCursor {
         return index;
     }
 
+    /** Returns to an earlier result of {@link #getIndex}. */
+    void setIndex(int earlierIndex) {
+        index = earlierIndex;
+    }
+
     private String getTextFrom(Token first) {
         return sql.substring(first.start(), peek(-1).end());
     }

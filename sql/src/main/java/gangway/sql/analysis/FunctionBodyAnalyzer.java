@@ -1,0 +1,231 @@
+package gangway.sql.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.TypeCoercion;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.FunctionHeader;
+import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.bound.BoundExpression;
+import gangway.sql.bound.BoundItem;
+import gangway.sql.bound.BoundTrees;
+import gangway.sql.bound.QueryTree;
+import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Binds the query of a SQL function for one call. Its names resolve now, and its relations need the caller's privileges. So a stored
+ * text that calls the function depends only on its signature and result.
+ */
+public final class FunctionBodyAnalyzer {
+    private final AnalysisContext context;
+    private final ViewDefinition function;
+    private final FunctionHeader header;
+    private final List<Field> parameters = new ArrayList<>();
+    private final Scope scope;
+
+    FunctionBodyAnalyzer(
+            AnalysisContext context, Scope callerScope, ViewDefinition function, List<Expression> arguments) {
+        this.context = context;
+        this.function = function;
+        header = requireNonNull(function.function());
+        for (int index = 0; index < arguments.size(); index++) {
+            parameters.add(new Field(
+                    header.parameters().get(index).name(),
+                    new BoundExpression.FunctionArgument(
+                            context.functionStack.size(),
+                            index,
+                            arguments.get(index).type())));
+        }
+        scope = callerScope.createFunctionRoot(
+                Namespace.ofTable(
+                        null,
+                        FunctionHeader.removeParameterTypes(function.name()).name(),
+                        parameters,
+                        Constant.TRUE,
+                        null),
+                header.usesCallerPath() ? context.searchPath : function.searchPath());
+    }
+
+    /** Throws unless the defaults and the query of {@code function} are valid, with the given relations and search path. */
+    public static void validateFunction(ViewDefinition function, RelationResolver relations, List<String> searchPath) {
+        AnalysisContext context =
+                new AnalysisContext(null, relations::findRelation, new ParameterCollector(List.of(), null));
+        context.enableFunctions(relations, searchPath);
+        FunctionHeader header = requireNonNull(function.function());
+        List<Expression> arguments = header.parameters().stream()
+                .map(parameter -> analyzeDefault(context, parameter))
+                .toList();
+        FunctionBodyAnalyzer body =
+                new FunctionBodyAnalyzer(context, Scope.createRoot(searchPath, true), function, arguments);
+        var _ = header.result() == FunctionHeader.Result.VALUE ? body.analyzeValue() : body.analyzeRows();
+    }
+
+    static Expression analyzeDefault(AnalysisContext context, FunctionHeader.Parameter parameter) {
+        // The recorder would take the positions of the default's text for those of the text that calls the function.
+        AnalysisContext defaultContext = context.references.isRecording()
+                ? new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null))
+                : context;
+        return WriteAnalyzer.analyzeDefault(
+                defaultContext,
+                new ColumnDefinition(0, parameter.name(), parameter.type(), true).withDefault(parameter.defaultSql()));
+    }
+
+    /** Returns the value of the query's first row, or NULL if it has none. */
+    Expression analyzeValue() {
+        ColumnDefinition column = function.columns().getFirst();
+        if (context.references.isRecording()) {
+            return new Constant(null, column.type());
+        }
+        return analyzeInFunction(() -> {
+            AnalyzedQuery query = analyzeQuery();
+            Expression value = convertResult(selectFirstValue(query), column);
+            if (BoundTrees.containsNode(
+                    value, node -> node instanceof BoundExpression.Sublink && BoundTrees.isVolatile(node))) {
+                // A subquery that reads no argument would run once, and not for each call.
+                throw SqlException.createUnsupported(
+                        "a volatile call in a subquery or beside FROM, in a function that returns one value,");
+            }
+            Expression hasArguments = createNullCheck();
+            return hasArguments.equals(Constant.TRUE)
+                    ? value
+                    : new Expression.Case(
+                            List.of(new Expression.Case.Branch(hasArguments, value)),
+                            new Constant(null, value.type()),
+                            value.type());
+        });
+    }
+
+    /** Returns the rows, with the declared columns. A function that returns one value has one row. */
+    AnalyzedQuery analyzeRows() {
+        List<ColumnDefinition> columns = function.columns();
+        if (context.references.isRecording() || header.result() == FunctionHeader.Result.VALUE) {
+            List<Expression> values = context.references.isRecording()
+                    ? Lists.transform(columns, column -> new Constant(null, column.type()))
+                    : List.of(analyzeValue());
+            return nameColumns(new QueryTree.ValuesList(List.of(List.copyOf(values))), values);
+        }
+        return analyzeInFunction(() -> {
+            Scope blockScope = scope.createBlock(Clause.FROM);
+            Source source = new FromAnalyzer(context, blockScope).readQuery(analyzeQuery(blockScope), null);
+            List<Expression> values = Streams.zip(
+                            Field.getValues(source.namespace().fields()).stream(),
+                            columns.stream(),
+                            FunctionBodyAnalyzer::convertResult)
+                    .toList();
+            return nameColumns(
+                    QueryTree.Select.of(blockScope.block().level, source.item(), createNullCheck(), values), values);
+        });
+    }
+
+    private AnalyzedQuery nameColumns(QueryTree query, List<Expression> values) {
+        return AnalyzedQuery.of(
+                query,
+                Streams.zip(
+                                function.columns().stream(),
+                                values.stream(),
+                                (column, value) -> new Field(column.name(), value))
+                        .toList());
+    }
+
+    private <T> T analyzeInFunction(Supplier<T> analysis) {
+        if (context.functionStack.contains(function.id())) {
+            throw SqlException.createUnsupported("the recursive SQL function " + function.name());
+        }
+        context.functionStack.push(function.id());
+        try {
+            return analysis.get();
+        } catch (SqlException exception) {
+            throw new SqlException(
+                    exception.getError().withPosition(0).withContext("SQL function " + function.name()), exception);
+        } finally {
+            context.functionStack.pop();
+        }
+    }
+
+    private AnalyzedQuery analyzeQuery() {
+        return analyzeQuery(scope);
+    }
+
+    private AnalyzedQuery analyzeQuery(Scope outerScope) {
+        if (SqlText.splitStatements(function.querySql()).size() != 1
+                || !(SqlParser.parseStatement(function.querySql()) instanceof Query syntax)) {
+            throw SqlException.createUnsupported("a function whose body is not one query");
+        }
+        AnalyzedQuery query = new QueryAnalyzer(context).analyzeTypedQuery(syntax, outerScope);
+        query.fields().forEach(field -> CompositeValue.rejectNode(field.value()));
+        if (query.fields().size() != function.columns().size()) {
+            throw new SqlException(
+                    SqlState.INVALID_FUNCTION_DEFINITION,
+                    "the function's query returns %s columns, but %s are declared"
+                            .formatted(query.fields().size(), function.columns().size()));
+        }
+        return query;
+    }
+
+    private Expression selectFirstValue(AnalyzedQuery query) {
+        QueryTree tree = query.query();
+        if (tree instanceof QueryTree.Select select && !hasSetReturningOrWindowCall(select)) {
+            if (select.equals(QueryTree.Select.of(
+                    select.level(),
+                    new BoundItem.SingleRow(),
+                    Constant.TRUE,
+                    select.targets().subList(0, 1)))) {
+                return Literals.resolveUnknown(select.targets().getFirst());
+            }
+            if (select.grouping() != null
+                    && select.grouping().keys().isEmpty()
+                    && select.grouping().sets().size() == 1) {
+                return createSublink(tree, query);
+            }
+        }
+        return createSublink(new QueryTree.Limit(tree, null, new Constant(1L, DataType.BIGINT), false), query);
+    }
+
+    private Expression createSublink(QueryTree rows, AnalyzedQuery query) {
+        return new BoundExpression.ScalarSublink(
+                context.createId(), rows, 0, query.fields().getFirst().value().type());
+    }
+
+    private static boolean hasSetReturningOrWindowCall(QueryTree.Select select) {
+        return select.targets().stream()
+                .anyMatch(target -> Expressions.containsNode(
+                        target,
+                        node -> node instanceof BoundExpression.SetReturningCall
+                                || node instanceof BoundExpression.WindowCall));
+    }
+
+    private Expression createNullCheck() {
+        return Expressions.combineConjuncts(parameters.stream()
+                .filter(_ -> header.isStrict())
+                .<Expression>map(parameter -> new Expression.Not(new Expression.IsNull(parameter.value())))
+                .toList());
+    }
+
+    /** A value of the declared kind keeps its scale, with which the engine computes faster. */
+    private static Expression convertResult(Expression value, ColumnDefinition column) {
+        if (!TypeCoercion.canCoerce(value.type(), column.type(), CoercionContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.INVALID_FUNCTION_DEFINITION,
+                    "return type mismatch in function declared to return %s: its query returns %s"
+                            .formatted(column.type(), value.type()));
+        }
+        return TypeCoercion.removeModifiers(value.type()).equals(column.type())
+                ? TypeCoercion.removeLimits(value)
+                : TypeCoercion.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
+    }
+}
