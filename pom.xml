@@ -20,6 +20,7 @@
     <module>formats</module>
     <module>plan</module>
     <module>storage</module>
+    <module>objectstore</module>
     <module>engine</module>
     <module>sql</module>
     <module>planner</module>

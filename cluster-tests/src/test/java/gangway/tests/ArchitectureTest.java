@@ -34,6 +34,7 @@ final class ArchitectureTest {
             expression,  columnar
             formats,     columnar expression
             plan,        columnar expression
+            objectstore, columnar expression plan
             engine,      columnar expression plan
             sql,         columnar expression plan
             planner,     columnar expression plan sql
@@ -42,8 +43,8 @@ final class ArchitectureTest {
             rpc,         columnar expression plan control transport node
             migration,   columnar expression plan control rpc
             manager,     columnar plan control transport node rpc migration
-            worker,      columnar expression plan control transport node rpc engine storage
-            coordinator, columnar expression plan control transport node rpc engine formats sql planner
+            worker,      columnar expression plan control transport node rpc engine storage formats objectstore
+            coordinator, columnar expression plan control transport node rpc engine formats sql planner objectstore
             """)
     void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
         String[] allowedPackages = Splitter.on(' ')
@@ -60,7 +61,11 @@ final class ArchitectureTest {
     }
 
     @ParameterizedTest(name = "{0}")
-    @CsvSource({"io.microraft.., gangway.manager.raft", "dev.hardwood.., gangway.formats.file"})
+    @CsvSource({
+        "io.microraft.., gangway.manager.raft",
+        "dev.hardwood.., gangway.formats.file",
+        "software.amazon.., gangway.objectstore"
+    })
     void libraryHasOneUser(String libraryPackage, String userPackage) {
         noClasses()
                 .that()
@@ -120,7 +125,9 @@ final class ArchitectureTest {
                 .toURI()))) {
             assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
                     .contains("gangway-engine")
-                    .doesNotContain("gangway-planner", "microraft", "jackson", "gangway-coordinator");
+                    .doesNotContain("gangway-planner", "microraft", "gangway-coordinator")
+                    // The S3 client has a relocated parser for its own resources.
+                    .doesNotContainPattern("(?<!third-party-)jackson");
         }
     }
 }

@@ -144,7 +144,7 @@ final class StepPlanner {
                 filters.forEach(filter -> filter.keys().requestSummary());
                 addSource(() -> RuntimeFilter.openScan(scan, filters, context), consumer);
             }
-            case PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
+            case PlanNode.ExchangeSource _, PlanNode.ClientInput _, PlanNode.ExternalSource _ ->
                 addSource(() -> context.openSource(node), consumer);
             case PlanNode.ValuesList values -> addValues(values, consumer);
             case PlanNode.Filter filter ->
@@ -198,6 +198,11 @@ final class StepPlanner {
                         assignShard.input(),
                         List.of(),
                         driver -> new AssignShardOperator(assignShard, consumer.createOperator(driver)));
+            case PlanNode.ExternalWrite write ->
+                addNode(
+                        write.input(),
+                        List.of(),
+                        driver -> context.openExport(write, driver.context(), consumer.createOperator(driver)));
             case PlanNode.TableWrite write -> addNode(write.input(), List.of(), consumer);
         }
     }

@@ -101,6 +101,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     boolean isHelpRequested;
 
     private final String role;
+    private OptionDefaults defaults;
 
     protected NodeCommand(String role, int defaultPort) {
         this.role = role;
@@ -117,10 +118,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
 
     final CommandLine createCommandLine(Map<String, String> environment) {
+        defaults = new OptionDefaults(environment);
         return configureCommandLine(new CommandLine(this))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setCommandName("gangway " + role)
-                .setDefaultValueProvider(new OptionDefaults(environment));
+                .setDefaultValueProvider(defaults);
     }
 
     /** Makes a command parse node addresses, and report an operator's mistake, an I/O error or a server's error in one line. */
@@ -150,7 +152,8 @@ public abstract class NodeCommand implements Callable<Integer> {
                 listenAddress,
                 host,
                 port,
-                credentialsDirectory == null ? null : Credentials.load(credentialsDirectory));
+                credentialsDirectory == null ? null : Credentials.load(credentialsDirectory),
+                defaults::collectProfileSettings);
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the host at which other nodes reach this one; also its failure domain
  * @param port the port for other nodes; 0 selects a free port
  * @param credentials null only if {@code listenAddress} is a loopback address
+ * @param profileSettings the endpoints and secrets of object storage; a supplier, so that {@link #toString} omits them
  */
 public record NodeConfig(
         String name,
@@ -27,7 +30,18 @@ public record NodeConfig(
         InetAddress listenAddress,
         String advertisedHost,
         int port,
-        @Nullable Credentials credentials) {
+        @Nullable Credentials credentials,
+        Supplier<Map<String, String>> profileSettings) {
+    public NodeConfig(
+            String name,
+            Path dataDirectory,
+            List<NodeAddress> managers,
+            InetAddress listenAddress,
+            String advertisedHost,
+            int port,
+            @Nullable Credentials credentials) {
+        this(name, dataDirectory, managers, listenAddress, advertisedHost, port, credentials, Map::of);
+    }
 
     public NodeConfig {
         if (credentials == null && !listenAddress.isLoopbackAddress()) {

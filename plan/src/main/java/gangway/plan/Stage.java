@@ -17,7 +17,7 @@ import java.util.List;
  * @param consumerStageId the stage whose {@code ExchangeSource} reads this one, or {@link #COORDINATOR}
  * @param workers in ascending order; none only in a stage that the plan of a split omits
  * @param estimatedOutputBytes the size of all tasks' rows, before a broadcast copies them
- * @param isSleeping whether the stage calls {@code pg_sleep}, so that its duration does not follow from its work
+ * @param isSleeping whether the stage calls {@code pg_sleep} or uses object storage, so that its duration does not follow from its work
  */
 public record Stage(
         int id,

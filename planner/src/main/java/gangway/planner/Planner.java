@@ -104,7 +104,7 @@ public final class Planner implements AutoCloseable {
     }
 
     /** A client's rows do not depend on the layout, so they follow the layout changes that precede their grant. */
-    private static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
+    static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
         TableDefinition current = target.layout().findTable(table.id());
         TableDefinition changed = table;
         while (current != null && changed.schemaVersion() < current.schemaVersion()) {

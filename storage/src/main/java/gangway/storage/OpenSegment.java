@@ -51,6 +51,10 @@ record OpenSegment(
                 new PastDeletions(new RowLocator(locator)));
     }
 
+    boolean lacksColumn(int columnId) {
+        return rowGroups.stream().anyMatch(rowGroup -> !rowGroup.hasChunk(columnId));
+    }
+
     @Override
     public void close() {
         directory.releaseMemory();

@@ -184,7 +184,7 @@ public final class SegmentStore implements AutoCloseable {
 
     /** Returns whether the segment has rows that were written without the column {@code columnId}. */
     public boolean lacksColumn(SegmentId id, int columnId) {
-        return openSegment(id).rowGroups().stream().anyMatch(rowGroup -> !rowGroup.hasChunk(columnId));
+        return openSegment(id).lacksColumn(columnId);
     }
 
     public long getByteCount(SegmentId id) {
@@ -273,7 +273,7 @@ public final class SegmentStore implements AutoCloseable {
         verifyContents(new SegmentFile(id, new ByteSource.InMemory(bytes)));
     }
 
-    private static void verifyContents(SegmentFile file) {
+    static void verifyContents(SegmentFile file) {
         try (OpenSegment segment = OpenSegment.open(file)) {
             segment.rowGroups().forEach(RowGroup::verifyChecksums);
         }

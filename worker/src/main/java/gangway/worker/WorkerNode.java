@@ -12,6 +12,7 @@ import gangway.node.NodeTimer;
 import gangway.node.PlannedStop;
 import gangway.node.RegistrationMonitor;
 import gangway.node.spool.SpoolSpace;
+import gangway.objectstore.ObjectStores;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.LinkMonitor;
 import gangway.storage.SegmentStore;
@@ -119,6 +120,7 @@ public final class WorkerNode implements AutoCloseable {
                 store,
                 transfer,
                 maintenance,
+                new ObjectStores(config.profileSettings().get()),
                 options.resultCacheBytes());
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);

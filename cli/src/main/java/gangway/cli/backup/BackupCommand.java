@@ -2,231 +2,253 @@ package gangway.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import gangway.cli.client.ConnectionOptions;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupOrigin;
+import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
-import gangway.storage.PendingSegment;
-import gangway.storage.SegmentId;
-import gangway.storage.SegmentStore;
-import gangway.storage.UnreadableSegmentException;
+import gangway.plan.external.ExternalUnit.SegmentCopy;
+import gangway.plan.external.StoredObject;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
- * A {@code REPEATABLE READ} transaction pins the version that is being copied. If the pin is lost or a segment is unreadable,
- * the command moves on to the latest version, and copies only the segments that it does not have yet.
+ * A {@code REPEATABLE READ} transaction pins the state that is being copied. If the pin is lost or a segment is unreadable,
+ * the command moves on to the latest state, and copies only the segments that it does not have yet.
  */
-@Command(name = "backup", description = "Saves one consistent version of all tables, views, teams and users.")
+@Command(
+        name = "backup",
+        description = "Adds one consistent version of all tables, views, teams and users to a backup.")
 public final class BackupCommand implements Callable<Integer> {
-    private static final int MAX_VERSION_COUNT = 10;
+    private static final int MAX_STATE_COUNT = 10;
+    private static final int MAX_JOB_COUNT = 64;
+
+    /** A state of the cluster, and what its copy has found. */
+    private record CopiedState(BackupManifest manifest, BackupRequest.Copied outcome) {}
 
     @Mixin
     ConnectionOptions server = new ConnectionOptions();
 
-    @Mixin
-    BackupDirectory directory = new BackupDirectory();
+    @ArgGroup(multiplicity = "1")
+    StoreOptions destination = new StoreOptions();
+
+    @Option(
+            names = "--keep",
+            paramLabel = "COUNT",
+            description = "After a complete backup, deletes all but the latest COUNT versions.")
+    @Nullable
+    Integer keptCount;
+
+    @Option(names = "--list", description = "Lists the versions instead of adding one.")
+    boolean listsVersions;
+
+    @Option(names = "--jobs", paramLabel = "COUNT", description = "Connections that copy to --directory. Default: 4.")
+    int jobCount = 4;
 
     @Override
     public Integer call() throws IOException {
-        server.runConnected(this::saveBackup);
-        return 0;
+        if ((keptCount != null && keptCount < 1) || jobCount < 1 || jobCount > MAX_JOB_COUNT) {
+            throw new IOException("--keep must be at least 1, and --jobs from 1 to " + MAX_JOB_COUNT);
+        }
+        if (listsVersions && keptCount != null) {
+            throw new IOException("--keep applies to a new backup, so it cannot be combined with --list");
+        }
+        try {
+            server.runConnected(listsVersions ? this::printVersions : this::saveBackup);
+            return 0;
+        } catch (SqlException exception) {
+            throw new IOException("%s: %s".formatted(destination, exception.getMessage()), exception);
+        }
+    }
+
+    private void printVersions(Connection connection) throws IOException, SQLException {
+        BackupRepository repository = destination.openRepository(server, new BackupClient(connection), jobCount);
+        Map<Integer, StoredObject> versions = repository.listVersions();
+        if (versions.isEmpty()) {
+            throw new IOException(destination + " has no complete backup");
+        }
+        for (Map.Entry<Integer, StoredObject> version : versions.entrySet()) {
+            try {
+                System.out.println(
+                        "Version " + describeVersion(version.getKey(), repository.readManifest(version.getValue())));
+            } catch (SqlException exception) {
+                System.out.printf("Version %s: %s%n", version.getKey(), exception.getMessage());
+            }
+        }
     }
 
     void saveBackup(Connection connection) throws IOException, SQLException {
-        executeSql(connection, "SET idle_in_transaction_session_timeout = 0");
+        BackupClient client = new BackupClient(connection);
+        client.executeSql("SET idle_in_transaction_session_timeout = 0");
+        client.executeSql("SET statement_timeout = 0");
+        client.sendRequest(new BackupRequest.ExtendSnapshot());
+        BackupRepository repository = destination.openRepository(server, client, jobCount);
+        Map.Entry<Integer, StoredObject> previous = repository.listVersions().lastEntry();
+        int version = previous == null ? 1 : previous.getKey() + 1;
+        CopyProgress progress = new CopyProgress();
+
         connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
         connection.setAutoCommit(false);
-        BackupManifest manifest = fetchManifest(connection);
-        directory.createEmpty();
-        try (SegmentStore store = directory.openSegments()) {
-            manifest = copyVersions(connection, manifest, store);
-            manifest = manifest.withTables(manifest.tables().stream()
-                    .map(table -> removeUnusedMissingValues(table, store))
-                    .toList());
-        }
-        directory.writeManifest(manifest.toBytes());
-        try (SegmentStore store = directory.openSegments()) {
-            long damagedCount = manifest.tables().parallelStream()
-                    .filter(table -> !new SavedTable(table, store).verifyRows())
-                    .count();
-            if (damagedCount > 0) {
-                throw new IOException(
-                        "%s of %s tables are damaged or unreadable, and only the others can be restored from this backup"
-                                .formatted(damagedCount, manifest.tables().size()));
-            }
-        }
-        System.out.println("Saved " + describeContents(manifest));
-    }
+        CopiedState state =
+                copyStates(client, repository, version, previous == null ? null : previous.getValue(), progress);
+        connection.setAutoCommit(true);
 
-    /** The catalog keeps the value of {@code ADD COLUMN ... DEFAULT} even after it has been erased from every row. */
-    private static BackupTable removeUnusedMissingValues(BackupTable table, SegmentStore store) {
-        try {
-            return table.retainMissingValues(
-                    columnId -> listSegments(table).stream().anyMatch(id -> store.lacksColumn(id, columnId)));
-        } catch (UnreadableSegmentException _) {
-            // SavedTable.verifyRows reports the damage.
-            return table;
+        BackupManifest manifest = removeUnusedMissingValues(state);
+        repository.commitVersion(version, manifest);
+        System.out.println(progress.describeCopies());
+        verifyTables(repository, manifest);
+        client.sendRequest(new BackupRequest.RecordBackup(requireNonNull(manifest.origin())));
+        System.out.println("Saved version " + describeVersion(version, manifest));
+        if (keptCount != null) {
+            System.out.printf("Deleted %s earlier versions%n", repository.pruneVersions(keptCount));
         }
     }
 
-    static String describeContents(BackupManifest manifest) {
-        return "%,d rows in %s tables, %s views, %s teams and %s users"
-                .formatted(
-                        manifest.tables().stream()
-                                .mapToLong(BackupTable::rowCount)
-                                .sum(),
-                        manifest.tables().size(),
-                        manifest.views().size(),
-                        manifest.teams().size(),
-                        manifest.users().size());
-    }
-
-    /** Returns the version that {@code store} now holds, except for tables with a segment that has failed twice. */
-    private static BackupManifest copyVersions(Connection connection, BackupManifest firstVersion, SegmentStore store)
+    /** Returns the state that the store now holds, except for segments that have failed twice. */
+    private static CopiedState copyStates(
+            BackupClient client,
+            BackupRepository repository,
+            int version,
+            @Nullable StoredObject previous,
+            CopyProgress progress)
             throws IOException, SQLException {
-        Set<SegmentId> failedIds = new HashSet<>();
-        BackupManifest manifest = firstVersion;
-        for (int versionCount = 1; ; versionCount++) {
-            boolean isLastVersion = versionCount == MAX_VERSION_COUNT;
+        Set<FileId> failedFiles = new HashSet<>();
+        for (int stateCount = 1; ; stateCount++) {
+            boolean isLastState = stateCount == MAX_STATE_COUNT;
             try {
-                if (versionCount > 1) {
-                    manifest = fetchManifest(connection);
-                }
-                boolean hasNewFailure = failedIds.addAll(copyVersion(connection, manifest, store));
-                connection.rollback();
-                if (!hasNewFailure || isLastVersion) {
-                    return manifest;
+                BackupManifest manifest = fetchManifest(client);
+                repository.store().prepareForBackup();
+                List<SegmentCopy> copies = listCopies(manifest, version);
+                progress.startVersion(copies);
+                BackupRequest.Copied outcome = repository
+                        .store()
+                        .saveSegments(copies, repository.findReusableSegments(manifest, version, previous), progress);
+                client.connection().rollback();
+                if (!failedFiles.addAll(outcome.errorsByFile().keySet()) || isLastState) {
+                    Set.copyOf(outcome.errorsByFile().values()).stream()
+                            .limit(MAX_STATE_COUNT)
+                            .forEach(error -> System.err.println("Cannot copy a segment: " + error));
+                    return new CopiedState(manifest, outcome);
                 }
             } catch (SQLException exception) {
-                if (isLastVersion || !hasState(exception, SqlState.SERIALIZATION_FAILURE)) {
+                if (isLastState || !BackupClient.hasState(exception, SqlState.SERIALIZATION_FAILURE)) {
                     throw exception;
                 }
-                connection.rollback();
+                client.connection().rollback();
             }
         }
     }
 
-    private static BackupManifest fetchManifest(Connection connection) throws SQLException {
+    private static BackupManifest fetchManifest(BackupClient client) throws SQLException {
         List<BackupManifest> parts = new ArrayList<>();
         int objectCount = 0;
         do {
             parts.add(BackupManifest.fromBytes(
-                    requireNonNull(callFunction(connection, "gangway_export_manifest(%s)".formatted(objectCount)))));
+                    Base64.getDecoder().decode(client.callFunction("gangway_export_manifest(?)", objectCount))));
             objectCount += parts.getLast().countObjects();
         } while (parts.getLast().countObjects() > 0);
         return BackupManifest.mergeParts(parts);
     }
 
-    /** Returns the first segment of each table that no replica could deliver. The table's later segments are skipped. */
-    private static Set<SegmentId> copyVersion(Connection connection, BackupManifest manifest, SegmentStore store)
-            throws IOException, SQLException {
-        Set<SegmentId> obsoleteIds = new HashSet<>(store.listSegments());
-        if (!obsoleteIds.isEmpty()) {
-            manifest.tables().forEach(table -> listSegments(table).forEach(obsoleteIds::remove));
-        }
-        for (SegmentId id : obsoleteIds) {
-            store.deleteSegment(id);
-        }
-        executeSql(connection, "SAVEPOINT copy");
-        Set<SegmentId> failedIds = new HashSet<>();
+    /** Returns each segment once, although a table and its snapshots share most, in the order of the writes. */
+    private static List<SegmentCopy> listCopies(BackupManifest manifest, int version) {
+        SetMultimap<Long, Integer> defaultColumnIdsByTable = LinkedHashMultimap.create();
+        manifest.tables()
+                .forEach(table -> defaultColumnIdsByTable.putAll(
+                        table.getStoredTableId(), table.listColumnIdsWithMissingValue()));
+        Map<FileId, SegmentCopy> copies = new HashMap<>();
         for (BackupTable table : manifest.tables()) {
-            for (SegmentId id : listSegments(table)) {
-                if (!store.hasSegment(id) && !copyFromAnyReplica(connection, table, id, store)) {
-                    failedIds.add(id);
-                    break;
-                }
-            }
+            List<Integer> defaultColumnIds = List.copyOf(defaultColumnIdsByTable.get(table.getStoredTableId()));
+            table.forEachSegment((file, byteCount) -> copies.putIfAbsent(
+                    file,
+                    new SegmentCopy(
+                            requireNonNull(table.source()).groupId(),
+                            file.tableId(),
+                            file.shard(),
+                            file.writeId(),
+                            byteCount,
+                            BackupRepository.formatSegmentKey(manifest, version, file),
+                            defaultColumnIds)));
         }
-        return failedIds;
+        return copies.values().stream()
+                .sorted(Comparator.comparingLong(SegmentCopy::writeId).thenComparingInt(SegmentCopy::shard))
+                .toList();
     }
 
-    /** Returns whether the segment was copied, and prints the reason if not. */
-    private static boolean copyFromAnyReplica(
-            Connection connection, BackupTable table, SegmentId id, SegmentStore store)
+    /**
+     * The catalog keeps the value of {@code ADD COLUMN ... DEFAULT} even after it has been erased from every row. A table with a
+     * segment that could not be examined keeps its values, because the backup may have that segment.
+     */
+    private static BackupManifest removeUnusedMissingValues(CopiedState state) {
+        Set<Long> unexaminedTableIds = new HashSet<>();
+        state.outcome().errorsByFile().keySet().forEach(file -> unexaminedTableIds.add(file.tableId()));
+        return state.manifest()
+                .withTables(state.manifest().tables().stream()
+                        .map(table -> table.retainMissingValues(
+                                columnId -> unexaminedTableIds.contains(table.getStoredTableId())
+                                        || state.outcome()
+                                                .lackedColumnIds()
+                                                .getOrDefault(table.getStoredTableId(), Set.of())
+                                                .contains(columnId)))
+                        .toList());
+    }
+
+    private static void verifyTables(BackupRepository repository, BackupManifest manifest)
             throws IOException, SQLException {
-        String reason = "no replica is available";
-        for (int replicaIndex = 0; ; replicaIndex++) {
-            try {
-                if (copySegment(connection, id, replicaIndex, store)) {
-                    return true;
-                }
-                System.err.printf(
-                        "Cannot copy shard %s of table %s: %s%n",
-                        id.shard(), table.definition().name(), reason);
-                return false;
-            } catch (UnreadableSegmentException exception) {
-                reason = String.valueOf(exception.getMessage());
-            } catch (SQLException exception) {
-                if (!hasState(exception, SqlState.IO_ERROR)) {
-                    throw exception;
-                }
-                reason = String.valueOf(exception.getMessage());
-                executeSql(connection, "ROLLBACK TO SAVEPOINT copy");
-            }
+        Map<FileId, StoredObject> objects = repository.findSegments(manifest);
+        long damagedCount = manifest.tables().parallelStream()
+                .filter(table -> repository.findIntactShards(table, objects) == null)
+                .count();
+        if (damagedCount > 0) {
+            throw new IOException(
+                    "%s of %s tables are damaged or unreadable, and only the others can be restored from this backup"
+                            .formatted(damagedCount, manifest.tables().size()));
         }
     }
 
-    /** Returns false if {@code replicaIndex} is beyond the last replica. */
-    private static boolean copySegment(Connection connection, SegmentId id, int replicaIndex, SegmentStore store)
-            throws IOException, SQLException {
-        try (PendingSegment segment = store.createSegment(id)) {
-            long offset = 0;
-            byte[] chunk;
-            do {
-                chunk = callFunction(
-                        connection,
-                        "gangway_read_segment(%s, %s, %s, %s, %s)"
-                                .formatted(id.tableId(), id.shard(), id.writeId(), offset, replicaIndex));
-                if (chunk == null) {
-                    return false;
-                }
-                segment.appendBytes(chunk);
-                offset += chunk.length;
-            } while (chunk.length > 0);
-            segment.commit();
-            return true;
-        }
-    }
-
-    private static List<SegmentId> listSegments(BackupTable table) {
-        List<SegmentId> segments = new ArrayList<>();
-        for (int shard = 0; shard < table.shards().size(); shard++) {
-            for (long writeId : table.shards().get(shard).getWriteIds()) {
-                segments.add(new SegmentId(table.getId(), shard, writeId));
-            }
-        }
-        return segments;
-    }
-
-    private static boolean hasState(SQLException exception, SqlState state) {
-        return state.getCode().equals(exception.getSQLState());
-    }
-
-    private static void executeSql(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(sql);
-        }
-    }
-
-    private static byte @Nullable [] callFunction(Connection connection, String call) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery("SELECT " + call)) {
-            result.next();
-            String value = result.getString(1);
-            return value == null ? null : Base64.getDecoder().decode(value);
-        }
+    static String describeVersion(int version, BackupManifest manifest) {
+        List<BackupTable> tables = manifest.withoutSnapshotCopies().tables();
+        int copyCount = manifest.tables().size() - tables.size();
+        BackupOrigin origin = manifest.origin();
+        return "%s%s: %,d rows in %s tables, %s%s views, %s teams and %s users"
+                .formatted(
+                        version,
+                        origin == null
+                                ? ""
+                                : " of %s (cluster %s, recovery generation %s)"
+                                        .formatted(
+                                                Instant.EPOCH
+                                                        .plus(origin.timeMicros(), ChronoUnit.MICROS)
+                                                        .truncatedTo(ChronoUnit.SECONDS),
+                                                origin.clusterId(),
+                                                origin.recoveryIndex()),
+                        tables.stream().mapToLong(BackupTable::rowCount).sum(),
+                        tables.size(),
+                        copyCount == 0 ? "" : copyCount + " tables of snapshots, ",
+                        manifest.views().size(),
+                        manifest.teams().size(),
+                        manifest.users().size());
     }
 }

@@ -5,31 +5,32 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.cli.client.ConnectionOptions;
-import gangway.cli.client.CopyStream;
-import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.plan.catalog.QualifiedName;
-import gangway.storage.SegmentStore;
+import gangway.plan.external.ExternalUnit.SavedShard;
+import gangway.plan.external.StoredObject;
 import gangway.storage.UnreadableSegmentException;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
  * A full restore loads each table into a temporary one, with a commit of its own, and publishes them all in one last
@@ -37,11 +38,24 @@ import picocli.CommandLine.Mixin;
  */
 @Command(name = "restore", description = "Restores a backup, in one transaction, into a cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
+    private enum StagingOutcome {
+        LOADED,
+        DAMAGED,
+        OVERSIZED
+    }
+
     @Mixin
     ConnectionOptions server = new ConnectionOptions();
 
-    @Mixin
-    BackupDirectory directory = new BackupDirectory();
+    @ArgGroup(multiplicity = "1")
+    StoreOptions source = new StoreOptions();
+
+    @Option(names = "--version", paramLabel = "NUMBER", description = "The version to restore. Default: the latest.")
+    @Nullable
+    Integer selectedVersion;
+
+    @Option(names = "--skip-snapshots", description = "Omits the tables of named snapshots.")
+    boolean skipsSnapshots;
 
     @ArgGroup(exclusive = false)
     @Nullable
@@ -54,56 +68,73 @@ public final class RestoreCommand implements Callable<Integer> {
             return 0;
         } catch (SqlException | UnreadableSegmentException exception) {
             throw new IOException(
-                    "nothing was restored from %s: %s".formatted(directory.path, exception.getMessage()), exception);
+                    "nothing was restored from %s: %s".formatted(source, exception.getMessage()), exception);
         }
     }
 
     private void restoreBackup(Connection connection) throws IOException, SQLException {
-        BackupManifest manifest = BackupManifest.fromBytes(directory.readManifest());
-        executeSql(connection, "SET idle_in_transaction_session_timeout = 0");
-        connection.setAutoCommit(false);
-        try (SegmentStore store = directory.openSegments()) {
-            if (selection == null) {
-                restoreEverything(connection, manifest, store);
-            } else {
-                BackupTable table = selection.findTable(manifest);
-                QualifiedName name = selection.getNewName(table);
-                callFunction(
-                        connection,
-                        "gangway_import_table(?, ?, ?, ?)",
-                        encodeDefinition(table),
-                        table.getId(),
-                        name.schema(),
-                        name.name());
-                restoreRows(connection, new SavedTable(table, store), name, name);
-                connection.commit();
-                System.out.println("Restored table " + name);
-            }
+        BackupClient client = new BackupClient(connection);
+        BackupRepository repository = source.openRepository(server, client, /* connectionCount= */ 1);
+        NavigableMap<Integer, StoredObject> versions = repository.listVersions();
+        if (versions.isEmpty()) {
+            throw new IOException("%s is not a complete backup: it has no manifest".formatted(source));
         }
+        int version = selectedVersion == null ? versions.lastKey() : selectedVersion;
+        if (!(versions.get(version) instanceof StoredObject manifestObject)) {
+            throw new IOException("%s has no version %s, but only %s".formatted(source, version, versions.keySet()));
+        }
+        BackupManifest manifest = repository.readManifest(manifestObject);
+        manifest = skipsSnapshots ? manifest.withoutSnapshotCopies() : manifest;
+        Map<FileId, StoredObject> objects = repository.findSegments(manifest);
+        client.executeSql("SET idle_in_transaction_session_timeout = 0");
+        connection.setAutoCommit(false);
+        if (selection == null) {
+            restoreEverything(client, repository, manifest, objects);
+            System.out.println("Restored version " + BackupCommand.describeVersion(version, manifest));
+            return;
+        }
+        BackupTable table = selection.findTable(manifest);
+        QualifiedName name = selection.getNewName(table);
+        client.callFunction(
+                "gangway_import_table(?, ?, ?, ?)", encodeDefinition(table), table.getId(), name.schema(), name.name());
+        List<SavedShard> shards = repository.findIntactShards(table, objects);
+        if (shards == null) {
+            throw new IOException("nothing was restored from %s: the table is damaged".formatted(source));
+        }
+        restoreRows(repository.store(), table, shards, name);
+        connection.commit();
+        System.out.printf("Restored table %s from version %s%n", name, version);
     }
 
-    private static void restoreEverything(Connection connection, BackupManifest manifest, SegmentStore store)
+    private static void restoreEverything(
+            BackupClient client,
+            BackupRepository repository,
+            BackupManifest manifest,
+            Map<FileId, StoredObject> objects)
             throws IOException, SQLException {
-        requireUnusedTeamNames(connection, manifest.findDroppedTeams());
+        requireUnusedTeamNames(client, manifest.findDroppedTeams());
         // This finds a conflict before any row is loaded.
-        importDefinitions(connection, manifest);
+        importDefinitions(client, manifest);
         // A stopping coordinator would end the session between two transactions that are not chained.
-        executeSql(connection, "ROLLBACK AND CHAIN");
+        client.executeSql("ROLLBACK AND CHAIN");
         List<QualifiedName> damagedNames = new ArrayList<>();
         List<QualifiedName> oversizedNames = new ArrayList<>();
         for (BackupTable table : manifest.tables()) {
-            SavedTable saved = new SavedTable(table, store);
-            if (!saved.verifyRows()) {
-                damagedNames.add(table.definition().name());
-            } else if (!tryStageTable(connection, saved)) {
-                oversizedNames.add(table.definition().name());
+            List<SavedShard> shards = repository.findIntactShards(table, objects);
+            switch (shards == null ? StagingOutcome.DAMAGED : stageTable(client, repository.store(), table, shards)) {
+                case LOADED -> {}
+                case DAMAGED -> damagedNames.add(table.definition().name());
+                case OVERSIZED -> oversizedNames.add(table.definition().name());
             }
         }
-        importDefinitions(connection, manifest).forEach(System.out::println);
+        importDefinitions(client, manifest).forEach(System.out::println);
         for (QualifiedName name : Iterables.concat(damagedNames, oversizedNames)) {
-            executeSql(connection, "DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
+            boolean isView = Iterables.any(
+                    manifest.views(), view -> view.definition().name().equals(name));
+            client.executeSql("DROP %s %s CASCADE"
+                    .formatted(isView ? "MATERIALIZED VIEW" : "TABLE", Identifiers.quoteName(name)));
         }
-        connection.commit();
+        client.connection().commit();
         List<String> omissions = new ArrayList<>();
         if (!damagedNames.isEmpty()) {
             omissions.add("the damaged tables " + damagedNames);
@@ -115,31 +146,35 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IOException("everything was restored except %s and the views that read them"
                     .formatted(String.join(", ", omissions)));
         }
-        System.out.println("Restored " + BackupCommand.describeContents(manifest));
     }
 
-    /** Returns false, and prints the reason, if a node of the target lacks the memory for one of the table's rows. */
-    private static boolean tryStageTable(Connection connection, SavedTable saved) throws SQLException {
-        QualifiedName name = saved.table().definition().name();
-        String stagedName = callFunction(connection, "gangway_stage_table(?)", encodeDefinition(saved.table()));
+    /** Prints the reason unless the table was loaded. */
+    private static StagingOutcome stageTable(
+            BackupClient client, BackupStore store, BackupTable table, List<SavedShard> shards) throws SQLException {
+        String stagedName = client.callFunction("gangway_stage_table(?)", encodeDefinition(table));
         try {
-            restoreRows(connection, saved, name, new QualifiedName("pg_temp", stagedName));
+            restoreRows(store, table, shards, new QualifiedName("pg_temp", stagedName));
         } catch (SQLException exception) {
-            if (!SqlState.OUT_OF_MEMORY.getCode().equals(exception.getSQLState())) {
+            boolean isDamaged = BackupClient.hasState(exception, SqlState.DATA_CORRUPTED);
+            if (!isDamaged && !BackupClient.hasState(exception, SqlState.OUT_OF_MEMORY)) {
                 throw exception;
             }
-            System.err.printf("Table %s needs more memory than the target has: %s%n", name, exception.getMessage());
-            executeSql(connection, "ROLLBACK AND CHAIN");
-            return false;
+            System.err.printf(
+                    "Table %s %s: %s%n",
+                    table.definition().name(),
+                    isDamaged ? "is damaged" : "needs more memory than the target has",
+                    exception.getMessage());
+            client.executeSql("ROLLBACK AND CHAIN");
+            return isDamaged ? StagingOutcome.DAMAGED : StagingOutcome.OVERSIZED;
         }
-        executeSql(connection, "COMMIT AND CHAIN");
-        return true;
+        client.executeSql("COMMIT AND CHAIN");
+        return StagingOutcome.LOADED;
     }
 
-    private static void requireUnusedTeamNames(Connection connection, Set<String> droppedTeams)
+    private static void requireUnusedTeamNames(BackupClient client, Set<String> droppedTeams)
             throws IOException, SQLException {
         for (String team : droppedTeams) {
-            if (callFunction(connection, "EXISTS (SELECT 1 FROM gangway.teams WHERE team = ?)::text", team)
+            if (client.callFunction("EXISTS (SELECT 1 FROM gangway.teams WHERE team = ?)::text", team)
                     .equals("true")) {
                 throw new IOException(
                         "nothing was restored: the backup has objects or privileges of the dropped team \"%s\", which the target's team of that name would get; drop that team first"
@@ -148,16 +183,12 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private static void restoreRows(
-            Connection connection, SavedTable saved, QualifiedName name, QualifiedName targetName) throws SQLException {
-        BackupTable table = saved.table();
-        CopyStream copy = CopyStream.openForStoredRows(connection, Identifiers.quoteName(targetName));
-        for (Batch batch : saved.readBatches()) {
-            copy.sendBatch(batch);
-        }
-        long rowCount = copy.finishCopy();
+    private static void restoreRows(BackupStore store, BackupTable table, List<SavedShard> shards, QualifiedName target)
+            throws SQLException {
+        QualifiedName name = table.definition().name();
+        long rowCount = store.loadTable(table, shards, target);
         verify(
-                rowCount == table.rowCount(),
+                table.isSnapshotCopy() || rowCount == table.rowCount(),
                 "%s received %s rows, but the manifest lists %s",
                 name,
                 rowCount,
@@ -166,24 +197,21 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** Returns the server's notes on the settings that it had to change. */
-    private static List<String> importDefinitions(Connection connection, BackupManifest manifest) throws SQLException {
+    @CanIgnoreReturnValue
+    private static List<String> importDefinitions(BackupClient client, BackupManifest manifest) throws SQLException {
         BackupManifest definitions = manifest.withoutSegments();
         List<String> notes = new ArrayList<>();
         for (int objectCount = 0; objectCount < definitions.countObjects(); ) {
             BackupManifest part = definitions.selectPart(objectCount);
-            // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
-            callFunction(connection, "gangway_import_manifest(?)", encodeManifest(part))
+            client.callFunction("gangway_import_manifest(?)", encodeManifest(part))
                     .lines()
                     .forEach(notes::add);
             objectCount += part.countObjects();
         }
-        return notes;
-    }
-
-    private static void executeSql(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(sql);
+        for (BackupRequest request : definitions.listForeignKeyImports()) {
+            client.sendRequest(request);
         }
+        return notes;
     }
 
     private static String encodeDefinition(BackupTable table) {
@@ -192,18 +220,5 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static String encodeManifest(BackupManifest manifest) {
         return Base64.getEncoder().encodeToString(manifest.toBytes());
-    }
-
-    @CanIgnoreReturnValue
-    private static String callFunction(Connection connection, String call, Object... parameters) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement("SELECT " + call)) {
-            for (int index = 0; index < parameters.length; index++) {
-                statement.setObject(index + 1, parameters[index]);
-            }
-            try (ResultSet result = statement.executeQuery()) {
-                result.next();
-                return result.getString(1);
-            }
-        }
     }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 final class BackupSnapshotTest {
     private static TestCluster cluster;
@@ -69,8 +70,12 @@ final class BackupSnapshotTest {
 
     /** Runs {@code interruption} after the command has read its manifest, and before it reads a segment. */
     private BackupManifest saveBackup(Executable interruption) throws Exception {
-        BackupCommand command = new BackupCommand();
-        command.directory.path = directory;
+        BackupCommand command = CommandLine.populateCommand(
+                new BackupCommand(),
+                "--url",
+                cluster.getNode("coordinator-0").formatJdbcUrl().replace("jdbc:postgresql://", "postgresql://admin@"),
+                "--directory",
+                directory.toString());
         AtomicBoolean isInterrupted = new AtomicBoolean();
         try (Connection connection = cluster.openConnection(0, "admin")) {
             command.saveBackup(Reflection.newProxy(Connection.class, (_, method, arguments) -> {
@@ -80,6 +85,6 @@ final class BackupSnapshotTest {
                 return method.invoke(connection, arguments);
             }));
         }
-        return BackupManifest.fromBytes(command.directory.readManifest());
+        return BackupManifest.fromBytes(Files.readAllBytes(directory.resolve("manifest")));
     }
 }

@@ -10,6 +10,8 @@ import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.external.ExternalUnit;
+import gangway.plan.external.StoredObject;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
@@ -34,14 +36,14 @@ class SavedTableTest {
                 segment.commit();
             }
 
-            assertThat(verifyColumn(store, new ColumnDefinition(0, "id", DataType.INTEGER, true)))
+            assertThat(verifyColumn(directory, new ColumnDefinition(0, "id", DataType.INTEGER, true)))
                     .isTrue();
-            assertThat(verifyColumn(store, new ColumnDefinition(1, "note", DataType.TEXT, true)))
+            assertThat(verifyColumn(directory, new ColumnDefinition(1, "note", DataType.TEXT, true)))
                     .isFalse();
         }
     }
 
-    private static boolean verifyColumn(SegmentStore store, ColumnDefinition column) {
+    private static boolean verifyColumn(Path directory, ColumnDefinition column) {
         BackupTable table = new BackupTable(
                 new TableDefinition(
                         ID.tableId(),
@@ -51,7 +53,10 @@ class SavedTableTest {
                 new ObjectAttributes("admin", Map.of(), Map.of()),
                 List.of(new BackupTable.ShardSegments(List.of(new Segment(ID.writeId(), 0, 0, 0)), List.of())),
                 0,
-                Map.of());
-        return new SavedTable(table, store).verifyRows();
+                Map.of(),
+                null);
+        return new SavedTable(table, directory)
+                .verifyRows(List.of(new ExternalUnit.SavedShard(
+                        0, new long[] {ID.writeId()}, List.of(new StoredObject("4294967297_0_180.segment", 0, "")))));
     }
 }

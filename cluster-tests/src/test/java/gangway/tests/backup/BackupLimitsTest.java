@@ -202,7 +202,14 @@ class BackupLimitsTest {
             BackupManifest saved = BackupManifest.fromBytes(Files.readAllBytes(file));
             Files.write(
                     file,
-                    new BackupManifest(saved.schemas(), saved.tables(), saved.views(), List.of(), saved.users())
+                    new BackupManifest(
+                                    saved.schemas(),
+                                    saved.tables(),
+                                    saved.views(),
+                                    List.of(),
+                                    saved.users(),
+                                    saved.locations(),
+                                    saved.origin())
                             .toBytes());
             cluster.executeSql("DROP TABLE salaries");
 

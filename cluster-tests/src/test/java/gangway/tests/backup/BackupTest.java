@@ -3,6 +3,7 @@ package gangway.tests.backup;
 import static gangway.tests.backup.SampleDatabase.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
@@ -27,7 +28,7 @@ class BackupTest {
                     "CREATE TABLE no_columns AS SELECT generate_series(1, 3) AS n", "ALTER TABLE no_columns DROP n");
             assertFailure(runCommand("backup", source, "ana", directory), "must be an administrator");
             backUpDuringWrites(source);
-            assertFailure(runCommand("backup", source, "admin", directory), "is not empty");
+            assertFailure(runCommand("backup", source, "admin", directory.resolve("segments")), "is not empty");
         }
         try (TestCluster target = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
             assertFailure(runCommand("restore", target, "sales", directory), "must be an administrator");
@@ -57,7 +58,9 @@ class BackupTest {
 
             assertDamageIsRefused(
                     cluster,
-                    MoreFiles.listFiles(directory.resolve("segments")).getLast(),
+                    Iterables.find(
+                            MoreFiles.fileTraverser().breadthFirst(directory.resolve("segments")),
+                            Files::isRegularFile),
                     0,
                     "except the damaged tables [public.ports]");
             assertThat(cluster.queryRows("SELECT DISTINCT table_name FROM gangway.shards"))

@@ -52,6 +52,9 @@ public sealed interface ReadRequest {
     /** Returns the {@link ReadResult.OpenWriteIds} of the statements that write one of {@code tableIds}. */
     record ListOpenWrites(List<Long> tableIds) implements ReadRequest {}
 
+    /** Returns {@link ReadResult.Generation}. */
+    record GetGeneration() implements ReadRequest {}
+
     /** Returns {@link ReadResult.Teams}. */
     record ListTeams() implements ReadRequest {}
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ReadRequest}. */
 public sealed interface ReadResult {
+    /** {@code recoveryIndex} is that of {@link LostWrites#getRecoveryIndex}. */
+    record Generation(long clusterId, long recoveryIndex) implements ReadResult {}
+
     /** Tickets, and the {@code nextCursor} of {@link ReadRequest.ListFinishedTickets}, which is 0 after the last page. */
     record Tickets(List<Ticket> tickets, long nextCursor) implements ReadResult {}
 

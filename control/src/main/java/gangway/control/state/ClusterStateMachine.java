@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
@@ -295,6 +296,9 @@ public final class ClusterStateMachine {
 
     /** Captures what {@code request} reads. Any thread may then compute the result. */
     public Supplier<ReadResult> prepareRead(ReadRequest request) {
+        if (request instanceof ReadRequest.GetGeneration) {
+            return Suppliers.ofInstance(new ReadResult.Generation(clusterId, LostWrites.getRecoveryIndex(lostWrites)));
+        }
         return new StateReader(getCatalog(), scheduler, tickets, coordinators).prepareRead(request);
     }
 

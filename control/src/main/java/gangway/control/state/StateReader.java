@@ -65,7 +65,7 @@ record StateReader(
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();
             case ReadRequest.ListAuditRecords list -> tickets.audit.readRecords(list);
-            case ReadRequest.ListUncheckedWorkers() ->
+            case ReadRequest.ListUncheckedWorkers(), ReadRequest.GetGeneration() ->
                 throw new IllegalArgumentException("the replicated state cannot answer " + request);
         };
     }

@@ -1,59 +1,104 @@
 package gangway.coordinator.backup;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.FileId;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.SnapshotPin;
 import gangway.coordinator.pgcatalog.FunctionArguments;
+import gangway.coordinator.query.ExternalTickets;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
 import gangway.rpc.query.ReadChunk;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Functions for administrators only. Binary values are Base64 text. */
 public final class BackupFunctions {
+    /** Each part of a manifest needs the whole, whose snapshots take long to describe. */
+    private static final Cache<Catalog, BackupManifest> MANIFESTS = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .maximumSize(2)
+            .executor(Runnable::run)
+            .build();
+
     private final SessionState session;
     private final ControlPlane controlPlane;
 
     public BackupFunctions(SessionState session) {
         session.synchronizeCatalog();
-        session.getCatalogView().getAccess().requireAdministrator("back up or restore the cluster");
+        requireAdministrator(session.getCatalogView().getAccess());
         this.session = session;
         controlPlane = session.getServices().getControlPlane();
     }
 
+    static void requireAdministrator(AccessControl access) {
+        access.requireAdministrator("back up or restore the cluster");
+    }
+
     /** {@code gangway_export_manifest(start_index)}: one part of the {@link BackupManifest} of the saved version. */
     public String exportManifest(FunctionArguments arguments) {
+        Catalog catalog = getSavedVersion();
+        ReadResult.Generation generation = session.getCancellation()
+                .awaitFuture(controlPlane.readState(new ReadRequest.GetGeneration(), ReadResult.Generation.class));
+        BackupOrigin origin = new BackupOrigin(
+                generation.clusterId(),
+                generation.recoveryIndex(),
+                catalog.version(),
+                session.getLatestStatement().transactionTimeMicros());
         return Base64.getEncoder()
-                .encodeToString(BackupManifest.fromCatalog(getSavedVersion())
+                .encodeToString(MANIFESTS
+                        .get(catalog, BackupManifest::fromCatalog)
                         .selectPart(Math.max(0, arguments.getInt(0)))
+                        .withOrigin(origin)
                         .toBytes());
     }
 
-    /**
-     * {@code gangway_read_segment(table_id, shard, write_id, offset, replica_index)}: the next bytes of a segment, or null
-     * beyond the last replica. A failure of the replica has SQLSTATE 58030.
-     */
-    public @Nullable String readSegment(FunctionArguments arguments) {
-        FileId file = new FileId(arguments.getLong(0), arguments.getInt(1), arguments.getLong(2));
+    /** {@code gangway_run_backup_request(request)}: the reply to a {@link BackupRequest}. */
+    public String runRequest(FunctionArguments arguments, QueryRunner queries) {
+        var _ = getSavedVersion();
+        BackupRequest.Reply reply =
+                switch (BackupRequest.CODEC.decode(Base64.getDecoder().decode(arguments.getString(0)))) {
+                    case BackupRequest.ExtendSnapshot() -> new BackupRequest.Done(true);
+                    case BackupRequest.ReadSegment read -> readSegment(read);
+                    case BackupRequest.RecordBackup(BackupOrigin origin) -> {
+                        session.getTransaction().requireWritable("a backup");
+                        session.getTransaction().addChange(new CatalogChange.RecordBackup(origin.timeMicros()));
+                        yield new BackupRequest.Done(true);
+                    }
+                    case BackupRequest.ImportForeignKeys keys -> {
+                        createImporter().importForeignKeys(keys.saved(), keys.namesBySavedId());
+                        yield new BackupRequest.Done(true);
+                    }
+                    case BackupRequest.AtLocation(String path, BackupRequest.Action action) ->
+                        new LocationBackups(session, new ExternalTickets(session, queries), path).performAction(action);
+                };
+        return Base64.getEncoder().encodeToString(BackupRequest.Reply.CODEC.encode(reply));
+    }
+
+    private BackupRequest.Reply readSegment(BackupRequest.ReadSegment read) {
         CompletableFuture<ReadChunk.Chunk> reply = session.getServices()
                 .segmentFetcher()
                 .fetchChunk(
-                        getSavedVersion(),
                         controlPlane.getCatalog(),
-                        new ReadChunk(file, arguments.getLong(3)),
-                        arguments.getInt(4));
+                        read.groupId(),
+                        new ReadChunk(read.file(), read.offset()),
+                        read.replicaIndex());
         if (reply == null) {
-            return null;
+            return new BackupRequest.Done(false);
         }
         try {
-            return Base64.getEncoder()
-                    .encodeToString(session.getCancellation().awaitFuture(reply).bytes());
+            return new BackupRequest.Bytes(
+                    session.getCancellation().awaitFuture(reply).bytes());
         } catch (SqlException exception) {
             session.getCancellation().throwIfCanceled();
             throw new SqlException(SqlState.IO_ERROR, exception.getError().message(), exception);

@@ -1,7 +1,6 @@
 package gangway.coordinator.backup;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,30 +10,48 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogHistory;
+import gangway.control.catalog.ChangeQueue;
+import gangway.control.catalog.CommitClock;
+import gangway.control.catalog.ExternalStorage;
+import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.StorageUsage;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
+import gangway.control.catalog.ViewIndex;
+import gangway.control.catalog.Worker;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableConstraint;
 import gangway.rpc.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One version of the catalog, without workers, temporary schemas and the query history. Stored as: format version, CRC-32C, record. */
+/**
+ * One version of the catalog, without workers, temporary schemas and the query history. Stored as: format version, CRC-32C, record.
+ *
+ * @param origin null in backups of 0.5.0 and earlier
+ */
 public record BackupManifest(
         Map<String, ObjectAttributes> schemas,
         List<BackupTable> tables,
         List<View> views,
         List<Team> teams,
-        List<User> users) {
+        List<User> users,
+        List<Location> locations,
+        @Nullable BackupOrigin origin) {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     /** A manifest travels in parts, because a whole one can exceed the limits of a message and of a query's memory. */
@@ -42,22 +59,100 @@ public record BackupManifest(
 
     private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
-    static BackupManifest fromCatalog(Catalog catalog) {
-        Map<String, ObjectAttributes> schemas = ImmutableMap.copyOf(Maps.filterKeys(
-                catalog.schemas(), name -> !CatalogView.isTemporarySchema(name) && !name.equals(AuditSchema.NAME)));
+    public BackupManifest {
+        // A manifest that was stored without this component decodes it as null.
+        locations = locations == null ? List.of() : locations;
+    }
+
+    /** The contents of a manifest while they are collected. */
+    private static final class Builder {
+        final Map<String, ObjectAttributes> schemas = new LinkedHashMap<>();
+        final List<BackupTable> tables = new ArrayList<>();
+        final List<View> views = new ArrayList<>();
+        final List<Team> teams = new ArrayList<>();
+        final List<User> users = new ArrayList<>();
+        final List<Location> locations = new ArrayList<>();
+
+        @Nullable
+        BackupOrigin origin;
+
+        void addAll(BackupManifest part) {
+            schemas.putAll(part.schemas);
+            tables.addAll(part.tables);
+            views.addAll(part.views);
+            teams.addAll(part.teams);
+            users.addAll(part.users);
+            locations.addAll(part.locations);
+            origin = part.origin;
+        }
+    }
+
+    private static BackupManifest build(Consumer<Builder> editor) {
+        Builder builder = new Builder();
+        editor.accept(builder);
         return new BackupManifest(
-                schemas,
-                catalog.tables().values().stream()
-                        .filter(table ->
-                                schemas.containsKey(table.definition().name().schema()))
-                        .map(BackupTable::fromTable)
-                        .toList(),
-                catalog.views().values().stream()
-                        .filter(view ->
-                                schemas.containsKey(view.definition().name().schema()))
-                        .toList(),
-                List.copyOf(catalog.teams().values()),
-                List.copyOf(catalog.users().values()));
+                builder.schemas,
+                builder.tables,
+                builder.views,
+                builder.teams,
+                builder.users,
+                builder.locations,
+                builder.origin);
+    }
+
+    private BackupManifest edit(Consumer<Builder> editor) {
+        return build(builder -> {
+            builder.addAll(this);
+            editor.accept(builder);
+        });
+    }
+
+    /**
+     * The record patterns here, in {@link BackupTable} and in {@link ManifestImporter} name every component. A new component of the
+     * catalog therefore does not compile until a backup saves it, or omits it on purpose.
+     */
+    static BackupManifest fromCatalog(Catalog catalog) {
+        return switch (catalog) {
+            case Catalog(
+                    long _,
+                    var schemas,
+                    var _,
+                    var tables,
+                    var _,
+                    var views,
+                    var teams,
+                    var users,
+                    List<Worker> _,
+                    int[] _,
+                    ChangeQueue _,
+                    ViewIndex _,
+                    StorageUsage _,
+                    CatalogHistory(CommitClock _, var _, var snapshots, StorageUsage _),
+                    ExternalStorage(var locations, long _)) ->
+                build(builder -> {
+                    builder.schemas.putAll(Maps.filterKeys(schemas, BackupManifest::isSavedSchema));
+                    tables.values().stream()
+                            .filter(table ->
+                                    isSavedSchema(table.definition().name().schema()))
+                            .map(table -> BackupTable.fromTable(
+                                    table, catalog.history().getHistory(table)))
+                            .forEach(builder.tables::add);
+                    views.values().stream()
+                            .filter(view ->
+                                    isSavedSchema(view.definition().name().schema()))
+                            .forEach(builder.views::add);
+                    builder.teams.addAll(teams.values());
+                    builder.users.addAll(users.values());
+                    builder.locations.addAll(locations.values());
+                    SnapshotCopies copies = new SnapshotCopies(catalog, snapshots.values());
+                    builder.schemas.putAll(copies.schemas);
+                    builder.tables.addAll(copies.tables);
+                });
+        };
+    }
+
+    static boolean isSavedSchema(String name) {
+        return !CatalogView.isTemporarySchema(name) && !name.equals(AuditSchema.NAME);
     }
 
     public static BackupManifest fromBytes(byte[] bytes) {
@@ -79,18 +174,11 @@ public record BackupManifest(
     }
 
     public static BackupManifest fromTable(BackupTable table) {
-        return new BackupManifest(Map.of(), List.of(table), List.of(), List.of(), List.of());
+        return build(builder -> builder.tables.add(table));
     }
 
     public static BackupManifest mergeParts(List<BackupManifest> parts) {
-        Map<String, ObjectAttributes> schemas = new LinkedHashMap<>();
-        parts.forEach(part -> schemas.putAll(part.schemas));
-        return new BackupManifest(
-                schemas,
-                parts.stream().flatMap(part -> part.tables.stream()).toList(),
-                parts.stream().flatMap(part -> part.views.stream()).toList(),
-                parts.stream().flatMap(part -> part.teams.stream()).toList(),
-                parts.stream().flatMap(part -> part.users.stream()).toList());
+        return build(builder -> parts.forEach(builder::addAll));
     }
 
     /** Returns the owners and grantees that are not among {@link #teams}. 0.4.0 could leave them behind. */
@@ -109,7 +197,7 @@ public record BackupManifest(
     }
 
     public int countObjects() {
-        return schemas.size() + tables.size() + views.size() + teams.size() + users.size();
+        return schemas.size() + tables.size() + views.size() + teams.size() + users.size() + locations.size();
     }
 
     public BackupManifest withoutSegments() {
@@ -117,7 +205,43 @@ public record BackupManifest(
     }
 
     public BackupManifest withTables(List<BackupTable> newTables) {
-        return new BackupManifest(schemas, newTables, views, teams, users);
+        return edit(builder -> {
+            builder.tables.clear();
+            builder.tables.addAll(newTables);
+        });
+    }
+
+    BackupManifest withOrigin(BackupOrigin newOrigin) {
+        return edit(builder -> builder.origin = newOrigin);
+    }
+
+    public BackupManifest withoutSnapshotCopies() {
+        return edit(builder -> {
+            builder.tables.removeIf(BackupTable::isSnapshotCopy);
+            tables.stream()
+                    .filter(BackupTable::isSnapshotCopy)
+                    .forEach(table ->
+                            builder.schemas.remove(table.definition().name().schema()));
+        });
+    }
+
+    /** Returns the requests that add the foreign keys, once all tables exist under their new ids. */
+    public List<BackupRequest> listForeignKeyImports() {
+        Map<Long, BackupTable> tablesById = Maps.uniqueIndex(tables, BackupTable::getId);
+        List<BackupRequest> requests = new ArrayList<>();
+        for (BackupTable table : tables) {
+            Map<Long, QualifiedName> namesById = new HashMap<>();
+            for (TableConstraint constraint : table.definition().constraints()) {
+                if (constraint instanceof TableConstraint.ForeignKey key
+                        && tablesById.get(key.referencedTableId()) instanceof BackupTable referenced) {
+                    namesById.put(referenced.getId(), referenced.definition().name());
+                }
+            }
+            if (!namesById.isEmpty()) {
+                requests.add(new BackupRequest.ImportForeignKeys(table.definition(), namesById));
+            }
+        }
+        return requests;
     }
 
     /**
@@ -126,18 +250,14 @@ public record BackupManifest(
      */
     public BackupManifest selectPart(int startIndex) {
         Iterable<BackupManifest> objects = Iterables.concat(
-                Lists.transform(
-                        teams, team -> new BackupManifest(Map.of(), List.of(), List.of(), List.of(team), List.of())),
-                Lists.transform(
-                        users, user -> new BackupManifest(Map.of(), List.of(), List.of(), List.of(), List.of(user))),
+                Lists.transform(teams, team -> build(builder -> builder.teams.add(team))),
+                Lists.transform(users, user -> build(builder -> builder.users.add(user))),
+                Lists.transform(locations, location -> build(builder -> builder.locations.add(location))),
                 Iterables.transform(
                         schemas.entrySet(),
-                        schema ->
-                                new BackupManifest(Map.ofEntries(schema), List.of(), List.of(), List.of(), List.of())),
+                        schema -> build(builder -> builder.schemas.put(schema.getKey(), schema.getValue()))),
                 Lists.transform(tables, BackupManifest::fromTable),
-                Lists.transform(
-                        sortViews(),
-                        view -> new BackupManifest(Map.of(), List.of(), List.of(view), List.of(), List.of())));
+                Lists.transform(sortViews(), view -> build(builder -> builder.views.add(view))));
         List<BackupManifest> selected = new ArrayList<>();
         long byteCount = 0;
         for (BackupManifest object : Iterables.skip(objects, startIndex)) {

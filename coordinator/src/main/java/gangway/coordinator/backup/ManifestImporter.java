@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
-import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
@@ -23,7 +25,6 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,9 +62,9 @@ final class ManifestImporter {
     List<String> importManifest(BackupManifest manifest) {
         manifest.teams().forEach(this::importTeam);
         manifest.users().forEach(this::importUser);
+        manifest.locations().forEach(this::importLocation);
         manifest.schemas().forEach(this::importSchema);
         manifest.tables().forEach(this::publishTable);
-        importForeignKeys(manifest);
         manifest.views().forEach(this::importView);
         return notes;
     }
@@ -92,6 +93,7 @@ final class ManifestImporter {
         } else {
             importTable(table.definition(), name, table.attributes());
         }
+        importRetention(table, name);
     }
 
     private QualifiedName getStagedName(BackupTable table) {
@@ -114,6 +116,7 @@ final class ManifestImporter {
                         0,
                         table.attributes().revokedOwnerPrivileges(),
                         table.attributes().lastValuesBySequenceId()));
+        importRetention(table, name);
     }
 
     private void importUser(User user) {
@@ -130,26 +133,42 @@ final class ManifestImporter {
 
     private void importTeam(Team team) {
         logRestore("TEAM " + team.name());
-        TeamSettings settings = team.settings();
+        switch (team) {
+            case Team(String name, TeamSettings settings, boolean isPaused, boolean canCreateSchemas, long _) -> {
+                transaction.addChange(new CatalogChange.CreateTeam(name, TeamOptions.NONE, true));
+                transaction.addChange(new CatalogChange.AlterTeam(
+                        name, convertSettings(name, settings), /* waivesStorageLimit= */ true));
+                transaction.addChange(new CatalogChange.SetTeamPaused(name, isPaused));
+                transaction.addChange(new CatalogChange.AllowSchemaCreation(name, canCreateSchemas));
+            }
+        }
+    }
+
+    private TeamOptions convertSettings(String team, TeamSettings settings) {
         int threadLimit = transaction.getCatalog().workers().stream()
                 .filter(worker -> worker.membership() != Worker.Membership.DROPPED)
                 .mapToInt(worker -> worker.identity().threadCapacity())
                 .reduce(settings.threadLimit(), Math::min);
         if (threadLimit < settings.threadLimit()) {
             notes.add("Lowered the thread_limit of team %s from %s to %s, the capacity of the smallest worker"
-                    .formatted(team.name(), settings.threadLimit(), threadLimit));
+                    .formatted(team, settings.threadLimit(), threadLimit));
         }
-        TeamOptions options = new TeamOptions(
-                threadLimit,
-                settings.weight(),
-                settings.maxRunTimeMillis(),
-                settings.maxQueuedCount(),
-                settings.queueOrder(),
-                requireNonNullElse(settings.storageLimitBytes(), TeamOptions.UNLIMITED_BYTES));
-        transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
-        transaction.addChange(new CatalogChange.AlterTeam(team.name(), options, /* waivesStorageLimit= */ true));
-        transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));
-        transaction.addChange(new CatalogChange.AllowSchemaCreation(team.name(), team.canCreateSchemas()));
+        return switch (settings) {
+            case TeamSettings(
+                    int _,
+                    double weight,
+                    long maxRunTimeMillis,
+                    int maxQueuedCount,
+                    var queueOrder,
+                    Long storageLimitBytes) ->
+                new TeamOptions(
+                        threadLimit,
+                        weight,
+                        maxRunTimeMillis,
+                        maxQueuedCount,
+                        queueOrder,
+                        requireNonNullElse(storageLimitBytes, TeamOptions.UNLIMITED_BYTES));
+        };
     }
 
     private void importSchema(String name, ObjectAttributes attributes) {
@@ -171,39 +190,76 @@ final class ManifestImporter {
     }
 
     private void importTable(TableDefinition saved, QualifiedName name, ObjectAttributes attributes) {
-        TableDefinition definition = new TableDefinition(
-                idAllocator.getAsLong(),
-                name,
-                saved.columns(),
-                saved.distribution(),
-                0,
-                saved.nextColumnId(),
-                saved.clusterKeys(),
-                saved.constraints(),
-                saved.sequences());
+        TableDefinition definition = switch (saved) {
+            case TableDefinition(
+                    long _,
+                    QualifiedName _,
+                    var columns,
+                    var distribution,
+                    int _,
+                    int nextColumnId,
+                    var clusterKeys,
+                    var constraints,
+                    var sequences) ->
+                new TableDefinition(
+                        idAllocator.getAsLong(),
+                        name,
+                        columns,
+                        distribution,
+                        0,
+                        nextColumnId,
+                        clusterKeys,
+                        constraints,
+                        sequences);
+        };
         definition = definition.mapReferencedTables(Map.of(saved.id(), definition.id()));
         transaction.addChange(transaction.getCatalog().planTableCreation(definition, attributes.owner()));
         importRelationAttributes(definition.id(), attributes);
     }
 
     /** Adds the keys that refer to other tables, which now have their new ids. */
-    private void importForeignKeys(BackupManifest manifest) {
-        Catalog catalog = transaction.getCatalog();
-        Map<Long, Long> newIds = new HashMap<>();
-        manifest.tables()
-                .forEach(table -> newIds.put(
-                        table.getId(),
-                        requireNonNull(
-                                catalog.relationIds().get(table.definition().name()))));
-        for (BackupTable table : manifest.tables()) {
-            TableDefinition imported =
-                    catalog.getTable(requireNonNull(newIds.get(table.getId()))).definition();
-            TableDefinition saved = table.definition().mapReferencedTables(newIds);
-            if (!saved.constraints().equals(imported.constraints())) {
-                transaction.addChange(
-                        new CatalogChange.AlterTable(imported.applyLayout(imported.columns(), imported.clusterKeys())
-                                .withConstraints(saved.constraints(), saved.sequences())));
+    void importForeignKeys(TableDefinition saved, Map<Long, QualifiedName> namesBySavedId) {
+        Map<QualifiedName, Long> ids = transaction.getCatalog().relationIds();
+        TableDefinition imported = transaction
+                .getCatalog()
+                .getTable(requireNonNull(ids.get(saved.name())))
+                .definition();
+        TableDefinition mapped =
+                saved.mapReferencedTables(Maps.transformValues(namesBySavedId, name -> requireNonNull(ids.get(name))));
+        transaction.addChange(
+                new CatalogChange.AlterTable(imported.applyLayout(imported.columns(), imported.clusterKeys())
+                        .withConstraints(mapped.constraints(), mapped.sequences())));
+    }
+
+    /** An existing location keeps its definition, since the restore may be reading through it. */
+    private void importLocation(Location location) {
+        Location existing = transaction.getCatalog().external().locations().get(location.name());
+        if (existing != null
+                && !(existing.url().equals(location.url()) && existing.profile().equals(location.profile()))) {
+            notes.add(
+                    "Kept the location %s, which has another URL or profile than in the backup, and omitted the backup's privileges on it"
+                            .formatted(location.name()));
+            return;
+        }
+        logRestore("LOCATION " + location.name());
+        switch (location) {
+            case Location(String name, String url, String profile, ObjectAttributes attributes) -> {
+                if (existing == null) {
+                    transaction.addChange(new CatalogChange.CreateLocation(name, url, profile));
+                }
+                importAttributes(
+                        attributes,
+                        change -> transaction.addChange(
+                                new CatalogChange.AlterLocationAttributes(name, url, profile, change)));
             }
+        }
+    }
+
+    private void importRetention(BackupTable table, QualifiedName name) {
+        if (table.getHistoryRetentionMillis() != TableHistory.DEFAULT_RETENTION_MILLIS) {
+            transaction.addChange(new CatalogChange.SetHistoryRetention(
+                    requireNonNull(transaction.getCatalog().relationIds().get(name)),
+                    table.getHistoryRetentionMillis()));
         }
     }
 
@@ -230,19 +286,23 @@ final class ManifestImporter {
     }
 
     private static void importAttributes(ObjectAttributes attributes, Consumer<AttributeChange> editor) {
-        if (!attributes.revokedOwnerPrivileges().isEmpty()) {
-            editor.accept(new AttributeChange.RevokePrivileges(
-                    attributes.owner(), attributes.revokedOwnerPrivileges(), /* affectsOwner= */ true));
-        }
-        attributes
-                .privilegesByGrantee()
-                .forEach((grantee, privileges) ->
+        switch (attributes) {
+            case ObjectAttributes(
+                    String owner,
+                    var grants,
+                    var comments,
+                    long _,
+                    var revocations,
+                    var sequenceValues) -> {
+                if (!revocations.isEmpty()) {
+                    editor.accept(new AttributeChange.RevokePrivileges(owner, revocations, /* affectsOwner= */ true));
+                }
+                grants.forEach((grantee, privileges) ->
                         editor.accept(new AttributeChange.GrantPrivileges(grantee, privileges)));
-        attributes
-                .comments()
-                .forEach((columnId, text) -> editor.accept(new AttributeChange.SetComment(columnId, text)));
-        attributes
-                .lastValuesBySequenceId()
-                .forEach((sequenceId, value) -> editor.accept(new AttributeChange.SetSequenceValue(sequenceId, value)));
+                comments.forEach((columnId, text) -> editor.accept(new AttributeChange.SetComment(columnId, text)));
+                sequenceValues.forEach(
+                        (sequenceId, value) -> editor.accept(new AttributeChange.SetSequenceValue(sequenceId, value)));
+            }
+        }
     }
 }

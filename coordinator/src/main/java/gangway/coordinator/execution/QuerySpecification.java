@@ -20,10 +20,12 @@ import gangway.expression.SessionValues;
 import gangway.node.spool.SpoolSpace;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.PastTable;
+import gangway.plan.external.ExternalUnit;
 import gangway.planner.ExecutionTarget;
 import gangway.rpc.query.HistoryScan;
 import gangway.sql.analysis.OutputColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -227,6 +229,13 @@ public record QuerySpecification(
         return work instanceof DistributedWork distributed && distributed.planner() instanceof CopyPassPlanner planner
                 ? planner
                 : null;
+    }
+
+    /** Returns the units of each task in the first stage of {@code plan}, if that has an {@code ExternalSource}. */
+    Map<Integer, List<ExternalUnit>> assignExternalUnits(DistributedPlan plan) {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof ExternalPlanner planner
+                ? planner.assignUnits(plan)
+                : Map.of();
     }
 
     @Nullable

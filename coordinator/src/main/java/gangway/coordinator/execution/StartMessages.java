@@ -21,6 +21,7 @@ import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.external.ExternalUnit;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.rpc.query.QueryMessage.StartQuery;
@@ -64,6 +65,7 @@ final class StartMessages {
     private final SplitRun.@Nullable OutputRecording recording;
     private final @Nullable CopyPassPlanner copy;
     private final int[] degradedWorkers;
+    private final Map<Integer, List<ExternalUnit>> externalUnitsByWorker;
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
@@ -99,6 +101,7 @@ final class StartMessages {
         this.catalog = catalog;
         this.hasInput = hasInput;
         this.recording = recording;
+        externalUnitsByWorker = specification.assignExternalUnits(plan);
         copy = specification.findCopyPassPlanner();
         this.degradedWorkers = Ints.toArray(degradedWorkers);
         for (Stage stage : plan.stages()) {
@@ -242,7 +245,8 @@ final class StartMessages {
                 specification.isCompaction(),
                 stage.root() instanceof PlanNode.TableWrite write
                         && isStagedForRestore(catalog.getTable(write.table().id())),
-                recording != null && recording.stageId() == stage.id() ? recording.maxTaskBytes() : 0);
+                recording != null && recording.stageId() == stage.id() ? recording.maxTaskBytes() : 0,
+                stage.id() == 0 ? externalUnitsByWorker.getOrDefault(task.worker(), List.of()) : List.of());
     }
 
     /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */

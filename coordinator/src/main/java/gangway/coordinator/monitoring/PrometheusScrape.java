@@ -64,6 +64,14 @@ public final class PrometheusScrape {
                 "Memory of cached results",
                 Tags.empty(),
                 queries.getResultCache().getUsedBytes());
+        long backupMicros = queries.getControlPlane().getCatalog().external().lastBackupMicros();
+        if (backupMicros != 0) {
+            addGauge(
+                    "backup.age.seconds",
+                    "Time since the start of the last complete backup",
+                    Tags.empty(),
+                    Math.max(0, System.currentTimeMillis() / 1e3 - backupMicros / 1e6));
+        }
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);

@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
-import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -271,10 +270,7 @@ public final class QueryRunner {
     public List<List<@Nullable Object>> queryRows(AnalyzedQuery query) {
         session.requireConnection();
         try (StatementResult.Rows result = runQuery(query, List.of())) {
-            List<DataType> types = Lists.transform(result.columns(), ResultColumn::type);
-            BatchBuilder rows = new BatchBuilder(types);
-            result.stream().readRows(RowStream.ALL_ROWS, (batch, rowIndex) -> rows.appendRange(batch, rowIndex, 1));
-            return rows.build().toRows(types);
+            return result.stream().collectRows(Lists.transform(result.columns(), ResultColumn::type));
         }
     }
 

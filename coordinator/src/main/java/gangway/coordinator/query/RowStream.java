@@ -1,6 +1,10 @@
 package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The unread rows of a result. An open stream holds no worker threads beyond the query's own run time. */
 public interface RowStream extends AutoCloseable {
@@ -43,5 +47,12 @@ public interface RowStream extends AutoCloseable {
             @Override
             public void close() {}
         };
+    }
+
+    /** Returns the remaining rows, which have {@code types}, as boxed values. */
+    default List<List<@Nullable Object>> collectRows(List<DataType> types) {
+        BatchBuilder rows = new BatchBuilder(types);
+        readRows(ALL_ROWS, (batch, rowIndex) -> rows.appendRange(batch, rowIndex, 1));
+        return rows.build().toRows(types);
     }
 }

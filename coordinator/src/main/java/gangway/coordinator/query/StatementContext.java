@@ -85,7 +85,8 @@ final class StatementContext implements EvaluationContext {
                 session.getRecorder().markSensitive();
                 yield new BackupFunctions(session).exportManifest(arguments);
             }
-            case "gangway_read_segment" -> new BackupFunctions(session).readSegment(arguments);
+            case "gangway_run_backup_request" ->
+                new BackupFunctions(session).runRequest(arguments, new QueryRunner(session, directory));
             case "gangway_stage_table" -> new BackupFunctions(session).stageTable(arguments);
             case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
             case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);

@@ -21,6 +21,7 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.Cancellation;
 import gangway.coordinator.state.CatalogView;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
@@ -94,6 +96,7 @@ final class TicketClient {
                                 prepared.getParameterTypes(),
                                 invocation.parameters(),
                                 prepared.findWriteTarget() == null ? prepared : null,
+                                prepared.findWriteTarget() != null,
                                 settingValues),
                         null);
         if (request.estimateBytes() > MAX_REQUEST_BYTES) {
@@ -150,13 +153,40 @@ final class TicketClient {
 
     /** Submits a write of rows that come from the coordinator. */
     QueryHandle submitInput(String sql, TableDefinition table, QuerySpecification.Work work) {
+        return submitInput(sql, table, work, _ -> {});
+    }
+
+    /** Submits a write of rows that come from outside the cluster. The grant also checks {@code authorization}. */
+    QueryHandle submitInput(
+            String sql, TableDefinition table, QuerySpecification.Work work, Consumer<AccessControl> authorization) {
+        session.getCatalogView().requireOutsideSnapshot(table);
+        return submitWork(
+                sql, work, table, authorization.andThen(access -> access.requirePrivilege(table, Privilege.INSERT)));
+    }
+
+    /** Submits work that reads and writes no table, and that no other coordinator could adopt. */
+    QueryHandle submitTask(String sql, QuerySpecification.Work work, Consumer<AccessControl> authorization) {
+        return submitWork(sql, work, null, authorization);
+    }
+
+    private QueryHandle submitWork(
+            String sql,
+            QuerySpecification.Work work,
+            @Nullable TableDefinition table,
+            Consumer<AccessControl> authorization) {
         CatalogView view = session.getCatalogView();
-        view.requireOutsideSnapshot(table);
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
                 session.getRecorder()
                         .describeTicket(
-                                createRequest(view, sql, List.of(), List.of(), null, settings.getExecutionValues()),
+                                createRequest(
+                                        view,
+                                        sql,
+                                        List.of(),
+                                        List.of(),
+                                        null,
+                                        table != null,
+                                        settings.getExecutionValues()),
                                 table),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
@@ -165,7 +195,8 @@ final class TicketClient {
                 settings.getStatementTimeoutMillis(),
                 work,
                 catalog -> {
-                    session.createCatalogView(catalog, settings).getAccess().requirePrivilege(table, Privilege.INSERT);
+                    authorization.accept(
+                            session.createCatalogView(catalog, settings).getAccess());
                     return true;
                 },
                 null));
@@ -218,24 +249,24 @@ final class TicketClient {
                 });
     }
 
-    /** {@code read} is null for a write. */
+    /** {@code read} is null for a write, and for other work that cannot run again from its text. */
     private QueryRequest createRequest(
             CatalogView view,
             String sql,
             List<DataType> types,
             List<@Nullable Object> values,
             @Nullable PreparedQuery read,
+            boolean isWrite,
             Map<String, String> settingValues) {
-        boolean isWrite = read == null;
         // An adopter would parse the literals with the settings and the time of this execution.
         SessionValues literalSession =
                 read == null || read.hasSameLiteralValues(session.getValues(view.getExplicitSearchPath()))
                         ? null
                         : read.getLiteralSession();
         Identity identity = view.getAccess().identity();
-        String requestId = findTicketRequestId(isWrite);
+        String requestId = isWrite || read != null ? findTicketRequestId(isWrite) : null;
         // The whole statement tells a repeated read from another one that reuses the request id.
-        boolean isComplete = !isWrite
+        boolean isComplete = read != null
                 && (requestId != null
                         || (sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue)));
         boolean needsSession = !isComplete

@@ -14,6 +14,7 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.system.SystemTables;
 import gangway.node.NodeConfig;
 import gangway.node.credentials.Credentials;
+import gangway.objectstore.ObjectStores;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public record SessionStack(
                         virtualTables,
                         authenticator,
                         new SegmentFetcher(endpoint),
+                        new ObjectStores(config.profileSettings().get()),
                         SessionMemory.Resources.create(Runtime.getRuntime().maxMemory())),
                 directory);
 

@@ -6,6 +6,7 @@ import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.security.Authenticator;
+import gangway.objectstore.ObjectStores;
 import gangway.planner.Planner;
 
 /** The thread-safe services that all sessions of a coordinator share. */
@@ -15,6 +16,7 @@ public record CoordinatorServices(
         VirtualTables virtualTables,
         Authenticator authenticator,
         SegmentFetcher segmentFetcher,
+        ObjectStores objectStores,
         SessionMemory.Resources sessionMemory) {
     public ControlPlane getControlPlane() {
         return queries.getControlPlane();

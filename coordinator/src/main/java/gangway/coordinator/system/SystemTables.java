@@ -78,6 +78,7 @@ public final class SystemTables {
                 HistoryTables.createSnapshots(tables.reader),
                 HistoryTables.createTableHistory(tables.reader),
                 tables.createShards(),
+                LocationsTable.createTable(tables.reader),
                 HotKeysTable.createTable(tables.reader),
                 LayoutChangesTable.createTable(tables.reader));
     }

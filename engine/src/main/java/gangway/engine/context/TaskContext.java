@@ -1,5 +1,6 @@
 package gangway.engine.context;
 
+import gangway.engine.pipeline.Operator;
 import gangway.plan.node.PlanNode;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The services that all drivers of a task share. Called from any of them. */
 public interface TaskContext {
     /**
-     * Opens a {@code TableScan}, {@code VirtualScan}, {@code ExchangeSource} or {@code ClientInput}. Called once for each
+     * Opens a {@code TableScan}, {@code VirtualScan}, {@code ExchangeSource}, {@code ExternalSource} or {@code ClientInput}. Called once for each
      * leaf of a task that succeeds, one leaf at a time, unless {@link #skipScan} is.
      *
      * <p>A {@code TableScan} is a copy of the plan's node with the task's runtime filters appended to its domains, so a
@@ -18,6 +19,11 @@ public interface TaskContext {
     /** Returns an empty source for a scan of which no row is needed. */
     default BatchSource skipScan(PlanNode.TableScan scan) {
         return _ -> () -> null;
+    }
+
+    /** Returns one driver's operator for {@code node}, which passes its output to {@code downstream}. */
+    default Operator openExport(PlanNode.ExternalWrite node, DriverContext driver, Operator downstream) {
+        throw new IllegalArgumentException("this host cannot run " + node);
     }
 
     Quota getMemoryQuota();

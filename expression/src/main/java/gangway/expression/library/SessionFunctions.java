@@ -97,7 +97,7 @@ final class SessionFunctions {
             "gangway_export_manifest(int4) text",
             "gangway_import_manifest(text) text",
             "gangway_import_table(text,int8,text,text) void",
-            "gangway_read_segment(int8,int4,int8,int8,int4) text",
+            "gangway_run_backup_request(text) text",
             "gangway_stage_table(text) text",
             "set_config(text,text,bool) text",
             "pg_cancel_backend(int4) bool",

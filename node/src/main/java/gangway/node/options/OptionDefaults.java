@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
@@ -20,6 +22,8 @@ import picocli.CommandLine.ParameterException;
  */
 public final class OptionDefaults implements IDefaultValueProvider {
     public static final String CONFIG_OPTION = "--config";
+    private static final Pattern PROFILE_VARIABLE =
+            Pattern.compile("GANGWAY_S3_\\w+_(ENDPOINT|REGION|ACCESS_KEY|SECRET_KEY)");
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Map<String, String> environment;
@@ -45,8 +49,24 @@ public final class OptionDefaults implements IDefaultValueProvider {
         return fileValues == null ? null : fileValues.getProperty(key);
     }
 
+    /** Returns the settings of the object storage profiles, by the names of their environment variables. */
+    public Map<String, String> collectProfileSettings() {
+        Map<String, String> settings = new HashMap<>();
+        if (fileValues != null) {
+            fileValues.forEach((key, value) -> settings.put(formatVariable((String) key), (String) value));
+        }
+        settings.putAll(environment);
+        settings.keySet()
+                .removeIf(variable -> !PROFILE_VARIABLE.matcher(variable).matches());
+        return Map.copyOf(settings);
+    }
+
     private @Nullable String readEnvironment(String key) {
-        return environment.get("GANGWAY_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+        return environment.get(formatVariable(key));
+    }
+
+    private static String formatVariable(String key) {
+        return "GANGWAY_" + key.toUpperCase(Locale.ROOT).replace('-', '_');
     }
 
     private @Nullable Properties readFile(CommandSpec command) {
@@ -62,7 +82,8 @@ public final class OptionDefaults implements IDefaultValueProvider {
             throw new ParameterException(command.commandLine(), "cannot read --config: " + exception, exception);
         }
         for (String key : values.stringPropertyNames()) {
-            if (command.findOption("--" + key) == null) {
+            if (command.findOption("--" + key) == null
+                    && !PROFILE_VARIABLE.matcher(formatVariable(key)).matches()) {
                 throw new ParameterException(command.commandLine(), "unknown key \"%s\" in %s".formatted(key, file));
             }
             values.setProperty(key, values.getProperty(key).strip());

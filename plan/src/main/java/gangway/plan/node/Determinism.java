@@ -85,7 +85,11 @@ public enum Determinism {
                     PlanNode.Materialize _,
                     PlanNode.MaterializedScan _ -> DETERMINISTIC;
             case PlanNode.TopN _, PlanNode.Limit _, PlanNode.RankLimit _, PlanNode.AssignShard _ -> ORDER_DEPENDENT;
-            case PlanNode.VirtualScan _, PlanNode.ClientInput _, PlanNode.TableWrite _ -> VOLATILE;
+            case PlanNode.VirtualScan _,
+                    PlanNode.ClientInput _,
+                    PlanNode.ExternalSource _,
+                    PlanNode.ExternalWrite _,
+                    PlanNode.TableWrite _ -> VOLATILE;
             case PlanNode.ProjectSet projection -> classifyExpressions(projection.calls());
             case PlanNode.Sort sort -> fromOrderIndependence(sort.offset() == 0);
             case PlanNode.Recursion recursion ->

@@ -5,6 +5,8 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
+import gangway.plan.external.ExportTarget;
+import gangway.plan.external.ExternalWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -72,6 +74,22 @@ public sealed interface PlanNode {
         @Override
         public List<DataType> getOutputTypes() {
             return types;
+        }
+    }
+
+    /** Performs {@code work} for each of the task's units. */
+    record ExternalSource(ExternalWork work) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return work.getOutputTypes();
+        }
+    }
+
+    /** Uploads its input as Parquet files without completing them, and emits a row for each file. */
+    record ExternalWrite(PlanNode input, ExportTarget target) implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return ExportTarget.UPLOAD_TYPES;
         }
     }
 

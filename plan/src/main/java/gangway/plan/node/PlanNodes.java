@@ -44,6 +44,7 @@ public final class PlanNodes {
                     ValuesList _,
                     ExchangeSource _,
                     ClientInput _,
+                    PlanNode.ExternalSource _,
                     WorkTable _,
                     MaterializedScan _ -> List.of();
             case Materialize materialize -> List.of(materialize.rows(), materialize.body());
@@ -69,6 +70,7 @@ public final class PlanNodes {
                     ValuesList _,
                     ExchangeSource _,
                     ClientInput _,
+                    PlanNode.ExternalSource _,
                     WorkTable _,
                     MaterializedScan _ -> parent;
             case Materialize node ->
@@ -101,8 +103,21 @@ public final class PlanNodes {
     /** Applies {@code mapper} to each scalar expression of {@code parent} itself. It must keep their types. */
     public static PlanNode mapExpressions(PlanNode parent, UnaryOperator<Expression> mapper) {
         return switch (parent) {
-            case TableScan _, VirtualScan _, ExchangeSource _, ClientInput _, UnionAll _, WorkTable _ -> parent;
-            case Aggregate _, Sort _, TopN _, Limit _, AssignShard _, TableWrite _, Recursion _ -> parent;
+            case TableScan _,
+                    VirtualScan _,
+                    ExchangeSource _,
+                    ClientInput _,
+                    PlanNode.ExternalSource _,
+                    UnionAll _,
+                    WorkTable _ -> parent;
+            case Aggregate _,
+                    Sort _,
+                    TopN _,
+                    Limit _,
+                    AssignShard _,
+                    TableWrite _,
+                    PlanNode.ExternalWrite _,
+                    Recursion _ -> parent;
             case Materialize _, MaterializedScan _ -> parent;
             case ValuesList node ->
                 new ValuesList(node.types(), mapElements(node.rows(), row -> mapElements(row, mapper)));
@@ -162,6 +177,7 @@ public final class PlanNodes {
                 new RankLimit(input, node.partitionColumns(), node.key(), node.isDense(), node.limit());
             case TopN node -> new TopN(input, node.keys(), node.rowCount());
             case Limit node -> new Limit(input, node.offset(), node.rowCount());
+            case PlanNode.ExternalWrite node -> new PlanNode.ExternalWrite(input, node.target());
             case AssignShard node -> new AssignShard(input, node.rule());
             case TableWrite node -> new TableWrite(input, node.table(), node.operation());
         };

@@ -97,6 +97,10 @@ final class NodeFormatter {
                 describeSource(
                         "Values (" + values.rows().size() + " rows)",
                         values.types().size());
+            case PlanNode.ExternalSource source ->
+                describeSource("Object storage", source.getOutputTypes().size());
+            case PlanNode.ExternalWrite write ->
+                describeSource("Export", write.getOutputTypes().size());
             case ClientInput input ->
                 describeSource("Client input", input.types().size());
             case ExchangeSource source ->

@@ -42,6 +42,7 @@ final class ActivePartitions {
                     ValuesList _,
                     ExchangeSource _,
                     ClientInput _,
+                    PlanNode.ExternalSource _,
                     Recursion _,
                     WorkTable _,
                     MaterializedScan _ -> ShardPruner.getAllShards(shardCount);

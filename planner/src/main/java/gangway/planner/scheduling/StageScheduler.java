@@ -122,6 +122,24 @@ public final class StageScheduler {
                 .plan();
     }
 
+    /** Schedules {@code source} on {@code workers}, and the insertion of its rows into {@code table} unless that is null. */
+    public DistributedPlan scheduleExternalSource(
+            StageTemplate source, int[] workers, @Nullable TableDefinition table) {
+        WriteTemplate write = table == null ? null : new WriteTemplate(table, TableWrite.Operation.INSERT, false);
+        BoundPlan plan = new BoundPlan(List.of(source), List.of(), write);
+        if (write == null) {
+            addDraft(source, plan);
+        } else {
+            addTable(write.table(), write.table()::equals);
+            addWriteDrafts(
+                    plan,
+                    WriteStages.create(
+                            plan, write, ShardPruner.getAllShards(write.table().getShardCount()), layout));
+        }
+        drafts.getFirst().assignWorkers(workers, WorkerAssigner.toBitSet(workers));
+        return requireNonNull(scheduleDrafts()).plan();
+    }
+
     /** Schedules a write whose last stage assigns the shards itself. */
     public DistributedPlan scheduleAssignedRows(BoundPlan plan, WriteTemplate write) {
         addTable(write.table(), write.table()::equals);
@@ -135,10 +153,14 @@ public final class StageScheduler {
     }
 
     private @Nullable Schedule scheduleWriteStages(BoundPlan plan, WriteStages writeStages) {
+        addWriteDrafts(plan, writeStages);
+        return scheduleDrafts();
+    }
+
+    private void addWriteDrafts(BoundPlan plan, WriteStages writeStages) {
         plan.stages().subList(0, plan.stages().size() - 1).forEach(stage -> addDraft(stage, plan));
         writeStages.stages().forEach(stage -> addDraft(stage, plan));
         drafts.getLast().accesses.add(writeStages.access());
-        return scheduleDrafts();
     }
 
     private void addDraft(StageTemplate template, BoundPlan plan) {
@@ -154,6 +176,7 @@ public final class StageScheduler {
                     draft.materializedSource.readers.add(draft);
                 }
                 case ClientInput _, TableWrite _ -> draft.isSerial = true;
+                case PlanNode.ExternalSource _ -> draft.isSleeping = true;
                 case Project project ->
                     project.expressions().forEach(expression -> draft.isSleeping |= callsSleep(expression));
                 case Filter filter -> draft.isSleeping |= callsSleep(filter.condition());

@@ -120,6 +120,7 @@ public final class SplittablePlan {
     /** A stage without consumers keeps its rows on its workers, and a limit without a sort would stop a whole plan early. */
     private static boolean preventsSplits(Stage stage) {
         return stage.isMaterialized()
+                || stage.root() instanceof PlanNode.ExternalWrite
                 || PlanNodes.findNodes(stage.root(), PlanNode.Limit.class).stream()
                         .anyMatch(limit ->
                                 !(limit.input() instanceof PlanNode.Sort || limit.input() instanceof PlanNode.TopN));

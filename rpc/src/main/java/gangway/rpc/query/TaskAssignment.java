@@ -1,6 +1,7 @@
 package gangway.rpc.query;
 
 import gangway.plan.Partitioning;
+import gangway.plan.external.ExternalUnit;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
  * @param isRestore whether the task writes a table that a full restore has staged
  * @param maxCopiedBytes if not 0, the report includes the task's output up to this size
+ * @param externalUnits the task's part of an {@code ExternalSource}
  */
 public record TaskAssignment(
         int stageId,
@@ -26,7 +28,8 @@ public record TaskAssignment(
         Map<Integer, Replicas> replicasByShard,
         boolean isCompaction,
         boolean isRestore,
-        long maxCopiedBytes) {
+        long maxCopiedBytes,
+        List<ExternalUnit> externalUnits) {
 
     /**
      * The live replicas of one shard.

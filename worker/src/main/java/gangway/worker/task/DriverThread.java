@@ -125,6 +125,13 @@ public final class DriverThread implements DriverContext, Waiter {
     }
 
     @Override
+    public void awaitExternalEvent(CountDownLatch latch) {
+        if (latch.getCount() > 0) {
+            awaitOtherDriver(() -> recordWait(State.SLEEP, () -> runBlocking(latch::await)));
+        }
+    }
+
+    @Override
     public void suspend(Reason reason) {
         query.throwIfFailed();
         State state = switch (reason) {

@@ -12,6 +12,7 @@ import gangway.rpc.stream.StreamId;
 import gangway.worker.exchange.ExchangeOutput;
 import gangway.worker.exchange.OutputCopy;
 import gangway.worker.exchange.QueryExchanges;
+import gangway.worker.external.ExternalOperators;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,6 +32,7 @@ public final class TaskRunner implements TaskContext {
     private final TaskServices services;
     private final long startNanos = System.nanoTime();
     private final TaskScans scans;
+    private final ExternalOperators external;
     private final LongAdder writtenBytes = new LongAdder();
 
     private @Nullable TaskExecution execution;
@@ -46,6 +48,8 @@ public final class TaskRunner implements TaskContext {
         this.exchanges = exchanges;
         this.services = services;
         scans = new TaskScans(query, assignment, services);
+        external = new ExternalOperators(
+                this, assignment, services, query.getGrant().workerIndex());
         output = exchanges.getOutput(assignment.stageId());
         long maxCopiedBytes = Math.min(assignment.maxCopiedBytes(), services.maxCopiedBytes());
         outputCopy = maxCopiedBytes == 0 ? null : new OutputCopy(query.getMemoryQuota(), maxCopiedBytes);
@@ -84,6 +88,7 @@ public final class TaskRunner implements TaskContext {
         if (recordExit(driver)) {
             onExited.accept(createReport());
             scans.releaseMemory();
+            external.close();
             if (execution != null) {
                 execution.close();
             }
@@ -95,6 +100,7 @@ public final class TaskRunner implements TaskContext {
         return switch (leaf) {
             case PlanNode.TableScan scan -> scans.openScan(scan);
             case PlanNode.ExchangeSource source -> new ExchangeSource(exchanges.getInput(source.sourceStageId()));
+            case PlanNode.ExternalSource source -> external.openSource(source.work());
             case PlanNode.ClientInput _ -> new ExchangeSource(exchanges.getInput(StreamId.CLIENT_INPUT));
             default -> throw new IllegalArgumentException("a worker has no source for " + leaf);
         };

@@ -1,6 +1,7 @@
 package gangway.worker.task;
 
 import gangway.node.spool.SpoolSpace;
+import gangway.objectstore.ObjectStores;
 import gangway.storage.SegmentStore;
 import gangway.worker.exchange.SendWindow;
 import gangway.worker.replica.ReplicaMaintenance;
@@ -18,4 +19,5 @@ public record TaskServices(
         SegmentStore store,
         SegmentTransfer transfer,
         ReplicaMaintenance maintenance,
+        ObjectStores objectStores,
         long maxCopiedBytes) {}
