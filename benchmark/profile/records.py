@@ -103,7 +103,7 @@ class Close:
             event = {name: value.strip('"') for name, value in LOG_FIELD.findall(line)}
             query = queries_by_ticket.get(event.get("ticket_id", ""))
             if event["message"] == "Worker activity" and event["worker"] == path.stem:
-                counters = {name: int(value) for name, value in event.items() if name.endswith("_ms")}
+                counters = {name: int(value) for name, value in event.items() if re.search("_ms$|^sent_", name)}
                 self.activities[event["worker"]].add_sample(parse_time(event), counters)
             elif event["message"] == "Stage finished" and query:
                 query.stages.append(event)

@@ -342,6 +342,12 @@ def print_timeline(close: Close) -> None:
     print_table("Timeline, with the number of workers in each state", header, rows)
 
 
+def print_messages(close: Close) -> None:
+    totals = sum((series.compute_increase(close.start, close.end) for series in close.activities.values()), Counter())
+    rows = [(name.removeprefix("sent_"), round(count)) for name, count in totals.most_common() if "sent_" in name]
+    print_table("Messages that the workers sent", ["message", "count"], rows[:ROW_LIMIT])
+
+
 def print_events(close: Close) -> None:
     counts = Counter(
         re.sub(r"\d+", "N", f"{event['message']} {event.get('error', '')}")[:200] for event in close.other_events
@@ -367,6 +373,7 @@ def main() -> None:
         print_timeline,
         print_busiest_nodes,
         print_templates,
+        print_messages,
         print_events,
     ):
         print_section(close)

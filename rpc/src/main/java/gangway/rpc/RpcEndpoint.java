@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -77,6 +78,7 @@ public final class RpcEndpoint implements AutoCloseable {
     private final Map<Integer, Route> messageRoutes = new ConcurrentHashMap<>();
     private final Map<Integer, Route> requestRoutes = new ConcurrentHashMap<>();
     private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
+    private final Map<Class<?>, AtomicLong> sentCountsByClass = new ConcurrentHashMap<>();
     private final List<Consumer<NodeAddress>> connectionLostListeners = new CopyOnWriteArrayList<>();
 
     /** Starts at a random value, so that a reply to an earlier process at this address matches no request. */
@@ -159,6 +161,18 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.sendFrame(peer, encodeFrame(KIND_MESSAGE, 0, message));
     }
 
+    /** See {@link Transport#sendTogether}. */
+    public void sendTogether(NodeAddress peer, Runnable sender) {
+        transport.sendTogether(peer, sender);
+    }
+
+    /** Returns the numbers of sent messages, requests and replies since the start, by the simple name of their class. */
+    public Map<String, Long> getSentCounts() {
+        Map<String, Long> counts = new TreeMap<>();
+        sentCountsByClass.forEach((type, count) -> counts.merge(type.getSimpleName(), count.get(), Long::sum));
+        return counts;
+    }
+
     /** See {@link Transport#watchBacklog}. */
     public boolean watchBacklog(NodeAddress peer, Runnable listener) {
         return transport.watchBacklog(peer, listener);
@@ -209,8 +223,11 @@ public final class RpcEndpoint implements AutoCloseable {
         }
     }
 
-    private static Frame encodeFrame(int kind, long requestId, Object message) {
+    private Frame encodeFrame(int kind, long requestId, Object message) {
         MessageType type = MessageType.of(message);
+        sentCountsByClass
+                .computeIfAbsent(type.messageClass(), _ -> new AtomicLong())
+                .incrementAndGet();
         ByteWriter writer = new ByteWriter(
                 Frame.HEADER_BYTES, message instanceof BulkMessage || message instanceof CoordinatorMessage);
         writer.writeByte(kind);
@@ -230,7 +247,7 @@ public final class RpcEndpoint implements AutoCloseable {
         throw new CodecException("message type %08x is not a %s".formatted(typeId, declaredType.getName()));
     }
 
-    private static void sendFailure(NodeAddress peer, long requestId, Throwable failure, Consumer<Frame> replySender) {
+    private void sendFailure(NodeAddress peer, long requestId, Throwable failure, Consumer<Frame> replySender) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (!(cause instanceof SqlException)) {

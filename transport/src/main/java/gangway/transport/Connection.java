@@ -100,6 +100,18 @@ final class Connection implements FrameDecoder.Sink {
         enqueueFrame(frame);
     }
 
+    /** Writes the frames that {@code sender} sends only after it has ended, so that they can share a packet. */
+    void sendTogether(Runnable sender) {
+        boolean isWriter = hasWriter.compareAndSet(false, true);
+        try {
+            sender.run();
+        } finally {
+            if (isWriter) {
+                flushQueue();
+            }
+        }
+    }
+
     boolean watchBacklog(Runnable listener) {
         return outbound.watchBacklog(listener);
     }

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 
 /** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
 final class EventLoop implements AutoCloseable {
-    private static final int READ_BUFFER_BYTES = 128 << 10;
     private static final int CONNECTIONS_PER_TICK_INTERVAL = 24;
     private static final int MAX_TICK_INTERVAL_FACTOR = 6;
 
@@ -29,7 +28,7 @@ final class EventLoop implements AutoCloseable {
 
     private final Selector selector = Selector.open();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(TlsChannel.BULK_BUFFER_BYTES);
     private final Duration tickInterval;
     private final Thread thread;
     private final Consumer<SelectionKey> readyKeyHandler = this::handleReadyKey;

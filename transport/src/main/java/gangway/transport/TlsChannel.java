@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
 import java.nio.channels.SocketChannel;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -22,16 +24,26 @@ final class TlsChannel implements ByteChannel {
     private static final Semaphore HANDSHAKE_PERMITS =
             new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
-    /** The records per system call, once a connection has carried bulk data. Others keep buffers of one record. */
-    private static final int BULK_RECORD_COUNT = 6;
+    private static final int MAX_READ_BYTES = 128 << 10;
+
+    /** The bytes of one system call, and one more record, for which the engine demands room even while it is incomplete. */
+    static final int BULK_BUFFER_BYTES = 160 << 10;
+
+    /** Idle buffers, which stay in the CPU cache. A connection itself keeps only an incomplete record or an unfinished write. */
+    private static final Deque<ByteBuffer> BULK_BUFFERS = new ConcurrentLinkedDeque<>();
+
+    private static final ByteBuffer NO_RECORDS = ByteBuffer.allocate(0);
 
     private final SocketChannel socket;
     private final SSLEngine engine;
     private final int recordBytes;
-    private ByteBuffer inboundRecords;
-    private ByteBuffer outboundRecords;
 
-    /** The number of plaintext bytes in {@code outboundRecords}. They count as written once all records are sent. */
+    /** The received bytes that are not yet decrypted, before its position. They fit in one record. */
+    private final ByteBuffer inboundRecords;
+
+    private ByteBuffer unsentRecords = NO_RECORDS;
+
+    /** The number of plaintext bytes in the latest records. They count as written once all records are sent. */
     private int pendingPlaintextBytes;
 
     private TlsChannel(SocketChannel socket, SSLEngine engine) {
@@ -39,7 +51,6 @@ final class TlsChannel implements ByteChannel {
         this.engine = engine;
         recordBytes = engine.getSession().getPacketBufferSize();
         inboundRecords = ByteBuffer.allocate(recordBytes);
-        outboundRecords = ByteBuffer.allocate(recordBytes).limit(0);
     }
 
     /** Performs the handshake on a blocking socket, which may be made non-blocking afterwards. */
@@ -55,15 +66,15 @@ final class TlsChannel implements ByteChannel {
         runWithPermit(engine::beginHandshake);
         TlsChannel channel = new TlsChannel(socket, engine);
         ByteBuffer unusedPlaintext = ByteBuffer.allocate(engine.getSession().getApplicationBufferSize());
+        ByteBuffer outboundRecords = ByteBuffer.allocate(channel.recordBytes);
         while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
             switch (engine.getHandshakeStatus()) {
                 case NEED_TASK -> runWithPermit(engine.getDelegatedTask()::run);
-                case NEED_WRAP -> {
-                    channel.encryptRecords(ByteBuffer.allocate(0));
-                    socket.write(channel.outboundRecords);
-                }
+                case NEED_WRAP -> socket.write(channel.encryptRecords(ByteBuffer.allocate(0), outboundRecords));
                 default -> {
-                    if (!channel.decryptRecord(unusedPlaintext) && socket.read(channel.inboundRecords) < 0) {
+                    boolean hasRecord = channel.decryptRecord(channel.inboundRecords.flip(), unusedPlaintext);
+                    channel.inboundRecords.compact();
+                    if (!hasRecord && socket.read(channel.inboundRecords) < 0) {
                         throw new SSLException("the peer closed the connection during the TLS handshake");
                     }
                 }
@@ -85,19 +96,22 @@ final class TlsChannel implements ByteChannel {
         }
     }
 
-    /** Decrypts all complete records, so {@code target} must have room for {@link #BULK_RECORD_COUNT} of them. */
+    /** Decrypts all complete records, so {@code target} must have room for {@link #BULK_BUFFER_BYTES}. */
     @Override
     public int read(ByteBuffer target) throws IOException {
         int startPosition = target.position();
-        boolean isEndOfStream = socket.read(inboundRecords) < 0;
-        if (!inboundRecords.hasRemaining() && inboundRecords.capacity() == recordBytes) {
-            inboundRecords =
-                    ByteBuffer.allocate(BULK_RECORD_COUNT * recordBytes).put(inboundRecords.flip());
+        ByteBuffer records = borrowBuffer().limit(MAX_READ_BYTES).put(inboundRecords.flip());
+        try {
+            boolean isEndOfStream = socket.read(records) < 0;
+            records.flip();
+            while (records.hasRemaining() && decryptRecord(records, target)) {
+                isEndOfStream = false;
+            }
+            inboundRecords.clear().put(records);
+            return isEndOfStream ? -1 : target.position() - startPosition;
+        } finally {
+            BULK_BUFFERS.addFirst(records);
         }
-        while (decryptRecord(target)) {
-            isEndOfStream = false;
-        }
-        return isEndOfStream ? -1 : target.position() - startPosition;
     }
 
     /** After a partial write, the next call must start with the bytes that remained in {@code source}. */
@@ -105,36 +119,52 @@ final class TlsChannel implements ByteChannel {
     public int write(ByteBuffer source) throws IOException {
         int startPosition = source.position();
         while (source.hasRemaining()) {
-            if (!outboundRecords.hasRemaining()) {
-                encryptRecords(source.duplicate());
+            if (unsentRecords.hasRemaining()) {
+                socket.write(unsentRecords);
+            } else {
+                writeNewRecords(source.duplicate());
             }
-            socket.write(outboundRecords);
-            if (outboundRecords.hasRemaining()) {
+            if (unsentRecords.hasRemaining()) {
                 break;
             }
+            unsentRecords = NO_RECORDS;
             source.position(source.position() + pendingPlaintextBytes);
         }
         return source.position() - startPosition;
     }
 
-    private void encryptRecords(ByteBuffer plaintext) throws IOException {
-        if (plaintext.remaining() > recordBytes && outboundRecords.capacity() == recordBytes) {
-            outboundRecords = ByteBuffer.allocate(BULK_RECORD_COUNT * recordBytes);
+    private void writeNewRecords(ByteBuffer plaintext) throws IOException {
+        ByteBuffer records = borrowBuffer();
+        try {
+            socket.write(encryptRecords(plaintext, records));
+            if (records.hasRemaining()) {
+                unsentRecords =
+                        ByteBuffer.allocate(records.remaining()).put(records).flip();
+            }
+        } finally {
+            BULK_BUFFERS.addFirst(records);
         }
-        outboundRecords.clear();
+    }
+
+    private static ByteBuffer borrowBuffer() {
+        ByteBuffer buffer = BULK_BUFFERS.pollFirst();
+        return buffer == null ? ByteBuffer.allocate(BULK_BUFFER_BYTES) : buffer.clear();
+    }
+
+    /** Returns {@code records}, ready to be written. */
+    private ByteBuffer encryptRecords(ByteBuffer plaintext, ByteBuffer records) throws IOException {
+        records.clear();
         pendingPlaintextBytes = 0;
         do {
             pendingPlaintextBytes +=
-                    verifyResult(engine.wrap(plaintext, outboundRecords)).bytesConsumed();
-        } while (plaintext.hasRemaining() && outboundRecords.remaining() >= recordBytes);
-        outboundRecords.flip();
+                    verifyResult(engine.wrap(plaintext, records)).bytesConsumed();
+        } while (plaintext.hasRemaining() && records.remaining() >= recordBytes);
+        return records.flip();
     }
 
     /** Returns false if no complete record has arrived. */
-    private boolean decryptRecord(ByteBuffer target) throws IOException {
-        SSLEngineResult result = verifyResult(engine.unwrap(inboundRecords.flip(), target));
-        inboundRecords.compact();
-        return result.bytesConsumed() > 0;
+    private boolean decryptRecord(ByteBuffer records, ByteBuffer target) throws IOException {
+        return verifyResult(engine.unwrap(records, target)).bytesConsumed() > 0;
     }
 
     private static SSLEngineResult verifyResult(SSLEngineResult result) throws IOException {

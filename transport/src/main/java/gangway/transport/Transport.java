@@ -109,6 +109,16 @@ public final class Transport implements AutoCloseable {
         connection.sendFrame(frame);
     }
 
+    /** Runs {@code sender}, which must not block, and then writes what it has sent to {@code peer} in as few packets as possible. */
+    public void sendTogether(NodeAddress peer, Runnable sender) {
+        Connection connection = connections.get(peer);
+        if (connection == null) {
+            sender.run();
+        } else {
+            connection.sendTogether(sender);
+        }
+    }
+
     /**
      * Returns whether so many bytes are queued for {@code peer} that a sender of bulk data should wait. If so, {@code listener} runs
      * once, when they have drained or the connection has closed. It must not block.

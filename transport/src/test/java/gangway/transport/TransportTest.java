@@ -2,6 +2,7 @@ package gangway.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,6 +90,28 @@ final class TransportTest {
                 ByteBuffer payload = receiver.payloads.take();
                 assertThat(payload.getInt(4)).isEqualTo(expectedSequences[payload.getInt(0)]++);
             }
+        }
+    }
+
+    @Test
+    void writesFramesThatAreSentTogetherOnlyAtTheEnd() throws Exception {
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                Node receiver = new Node(0, LONG_TIMEOUT)) {
+            // The first write may still be in progress when its frame arrives, but not when the reply does.
+            sender.transport.sendFrame(receiver.address, SMALL_FRAME);
+            receiver.payloads.take();
+            receiver.transport.sendFrame(sender.address, SMALL_FRAME);
+            sender.payloads.take();
+
+            sender.transport.sendTogether(receiver.address, () -> {
+                sender.transport.sendFrame(receiver.address, Frame.copyOf(new byte[100_000]));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                assertThat(receiver.payloads).isEmpty();
+                sender.transport.sendFrame(receiver.address, SMALL_FRAME);
+            });
+
+            assertThat(receiver.payloads.take().remaining()).isEqualTo(100_000);
+            assertThat(receiver.payloads.take().remaining()).isEqualTo(1);
         }
     }
 

@@ -181,7 +181,9 @@ public final class WorkerNode implements AutoCloseable {
                 () -> scheduler.onTick(/* isMemoryScarce= */ node.memoryPool.isHalfFull()));
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
         node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
-        node.timer.schedulePeriodic(WorkerActivity.LOG_INTERVAL, () -> node.activity.logTotals(config.name()));
+        node.timer.schedulePeriodic(
+                WorkerActivity.LOG_INTERVAL,
+                () -> node.activity.logTotals(config.name(), node.endpoint::getSentCounts));
         node.positionTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS / 4), node.storePosition);
         node.positionTimer.schedulePeriodic(Duration.ofSeconds(1), node.reportSpaceShortage);

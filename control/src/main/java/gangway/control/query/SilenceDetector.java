@@ -54,7 +54,21 @@ public final class SilenceDetector {
 
     /** Returns whether the grant needs a keep-alive. All grants of a node count {@code nodeTickCount}, so that they share messages. */
     public synchronized boolean isKeepAliveDue(long nodeTickCount) {
-        int intervalTicks = KEEP_ALIVE_TICKS * Math.min(Integer.highestOneBit(timeoutFactor), MAX_KEEP_ALIVE_FACTOR);
+        return isDue(nodeTickCount, 1);
+    }
+
+    /**
+     * Returns whether that keep-alive also goes to the grant's other workers. The widest grants connect all pairs of workers, so
+     * only every second one does, which is still six in each timeout.
+     */
+    public synchronized boolean isPeerKeepAliveDue(long nodeTickCount) {
+        return isDue(nodeTickCount, timeoutFactor == MAX_TIMEOUT_FACTOR ? 2 : 1);
+    }
+
+    private boolean isDue(long nodeTickCount, int intervalCount) {
+        int intervalTicks = intervalCount
+                * KEEP_ALIVE_TICKS
+                * Math.min(Integer.highestOneBit(timeoutFactor), MAX_KEEP_ALIVE_FACTOR);
         return tickCount >= intervalTicks && nodeTickCount % intervalTicks == 0;
     }
 

@@ -8,6 +8,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class SilenceDetectorTest {
     @ParameterizedTest
+    @CsvSource({"4, 10, 10", "45, 11, 11", "50, 12, 6", "1000, 12, 6"})
+    void sendsSeveralKeepAlivesInEachTimeout(int nodeCount, int expectedCount, int expectedPeerCount) {
+        SilenceDetector detector = new SilenceDetector(nodeCount);
+        int count = 0;
+        int peerCount = 0;
+        for (long tick = 1; tick <= SilenceDetector.countTicks(detector.getTimeout()); tick++) {
+            detector.advanceTick();
+            count += detector.isKeepAliveDue(tick) ? 1 : 0;
+            peerCount += detector.isKeepAliveDue(tick) && detector.isPeerKeepAliveDue(tick) ? 1 : 0;
+        }
+
+        assertThat(count).isEqualTo(expectedCount);
+        assertThat(peerCount).isEqualTo(expectedPeerCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1600, 200", "4000, 500", "10000, 3000", "30000, 13000"})
     void waitsOnABrokenLinkInProportionToTheLostWork(long ageMillis, long expectedTimeoutMillis) {
         SilenceDetector detector = new SilenceDetector(400);

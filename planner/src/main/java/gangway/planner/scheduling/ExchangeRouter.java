@@ -34,7 +34,7 @@ final class ExchangeRouter {
     /** Without a mesh, direct streams may need new connections, so they must cost this many times less than forwarding. */
     private static final double MAX_RATIO_WITHOUT_MESH = 1.5;
 
-    /** A TLS connection that has carried rows keeps 200 KiB of buffers, so this many peers take 200 MiB of a worker's heap. */
+    /** Each pair of these has a connection, with its keep-alives and about 50 KiB of heap on both sides. */
     private static final int MAX_CONNECTED_WORKER_COUNT = 1024;
 
     private final WorkerGrid grid;

@@ -26,6 +26,9 @@ public final class OutboundStream {
         SCHEDULE_AND_WAIT
     }
 
+    /** The least size of a message if the window holds two. With its last page, it is about one system call and two of the largest packets. */
+    private static final long LARGE_MESSAGE_BYTES = 100 << 10;
+
     private final StreamId id;
     private final SharedResource.Account memory;
     private final StreamLink link;
@@ -48,7 +51,7 @@ public final class OutboundStream {
         this.memory = memory;
         this.link = link;
         creditBytes = windowBytes;
-        messageBytes = windowBytes / 4;
+        messageBytes = Math.max(windowBytes / 4, windowBytes < 2 * LARGE_MESSAGE_BYTES ? 0 : LARGE_MESSAGE_BYTES);
     }
 
     public StreamId getId() {

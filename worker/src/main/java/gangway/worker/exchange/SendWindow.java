@@ -39,6 +39,11 @@ public final class SendWindow {
         /** The future ends when all that was sent to {@code peer} has arrived, and fails if the connection is lost. */
         CompletableFuture<?> requestAcknowledgement(NodeAddress peer);
 
+        /** See {@link RpcEndpoint#sendTogether}. */
+        default void sendTogether(NodeAddress peer, Runnable sender) {
+            sender.run();
+        }
+
         Future<?> scheduleOnce(Duration delay, Runnable task);
 
         long readClockNanos();
@@ -130,6 +135,11 @@ public final class SendWindow {
                     }
 
                     @Override
+                    public void sendTogether(NodeAddress peer, Runnable sender) {
+                        endpoint.sendTogether(peer, sender);
+                    }
+
+                    @Override
                     public Future<?> scheduleOnce(Duration delay, Runnable task) {
                         return timer.scheduleOnce(delay, task);
                     }
@@ -188,10 +198,15 @@ public final class SendWindow {
     }
 
     private void sendMessage(Transmission transmission) {
-        transmission.message.send().run();
-        if (transmission.sampleBytes == 0) {
-            return;
-        }
+        environment.sendTogether(transmission.message.peer(), () -> {
+            transmission.message.send().run();
+            if (transmission.sampleBytes > 0) {
+                watchArrival(transmission);
+            }
+        });
+    }
+
+    private void watchArrival(Transmission transmission) {
         long startNanos = environment.readClockNanos();
         Future<?> timeout =
                 environment.scheduleOnce(getTimeout(), () -> updateAndSend(() -> markOverdue(transmission)));

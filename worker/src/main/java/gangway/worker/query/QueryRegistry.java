@@ -27,6 +27,7 @@ import gangway.worker.replica.DiskStallDetector;
 import gangway.worker.task.TaskServices;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -118,6 +119,7 @@ public final class QueryRegistry {
         brokenLinks = links.advanceTick();
         controller.setHeardWorkers(links.findHeardWorkers());
         Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
+        BitSet watchedPeers = new BitSet();
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
             Function<NodeAddress, KeepAlive> keepAliveFactory =
@@ -128,7 +130,7 @@ public final class QueryRegistry {
                         .delayedGrantIndexes()
                         .add(grant.grantIndex());
             }
-            for (NodeAddress peer : query.advanceTick(tickCount)) {
+            for (NodeAddress peer : query.advanceTick(tickCount, watchedPeers)) {
                 KeepAlive keepAlive = keepAlives.computeIfAbsent(peer, keepAliveFactory);
                 keepAlive.grantIndexes().add(grant.grantIndex());
                 if (!query.listBrokenPeers().isEmpty()) {

@@ -48,6 +48,7 @@ import gangway.worker.task.TaskServices;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -166,20 +167,27 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
     }
 
-    /** Fails the query if a peer is silent. Returns the nodes that need a keep-alive. */
-    List<NodeAddress> advanceTick(long workerTickCount) {
+    /**
+     * Fails the query if a peer is silent. Returns the nodes that need a keep-alive.
+     *
+     * @param watchedPeers the workers whose links other queries have watched in this tick, to which it adds its own
+     */
+    List<NodeAddress> advanceTick(long workerTickCount, BitSet watchedPeers) {
         silenceDetector.advanceTick();
-        List<Integer> peers = listDirectPeers();
-        for (int peer : peers) {
+        BitSet newPeers = exchanges.findOpenPeers();
+        newPeers.andNot(watchedPeers);
+        for (int peer : listDirectPeers(newPeers)) {
             links.watchLink(peer, getAddress(peer));
+            watchedPeers.set(peer);
         }
         Set<Integer> brokenLinks = links.findBrokenLinks(silenceDetector.getLinkTimeout());
         brokenPeers = brokenLinks.isEmpty()
                 ? List.of()
-                : peers.stream().filter(brokenLinks::contains).toList();
+                : listDirectPeers().stream().filter(brokenLinks::contains).toList();
         if (!silenceDetector.isKeepAliveDue(workerTickCount)) {
             return brokenPeers.isEmpty() ? List.of() : List.of(coordinator);
         }
+        List<Integer> peers = listDirectPeers();
         peers.stream()
                 .filter(peer -> endpoint.isInTlsHandshake(getAddress(peer)))
                 .forEach(this::onKeepAlive);
@@ -193,6 +201,9 @@ final class WorkerQuery implements QueryContext, StreamLink {
                                     getAddress(silentPeers.getFirst()),
                                     silenceDetector.getTimeout().toSeconds()),
                     silentPeers.size() == 1 ? silentPeers : List.of(grant.workerIndex())));
+        }
+        if (!silenceDetector.isPeerKeepAliveDue(workerTickCount)) {
+            return List.of(coordinator);
         }
         return Stream.concat(Stream.of(coordinator), peers.stream().map(this::getAddress))
                 .toList();
@@ -450,10 +461,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     private List<Integer> listDirectPeers() {
-        return exchanges.findOpenPeers().stream()
-                .boxed()
-                .filter(start.peerAddresses()::containsKey)
-                .toList();
+        return listDirectPeers(exchanges.findOpenPeers());
+    }
+
+    private List<Integer> listDirectPeers(BitSet peers) {
+        return peers.stream().boxed().filter(start.peerAddresses()::containsKey).toList();
     }
 
     @Override

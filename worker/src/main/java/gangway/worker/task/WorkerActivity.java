@@ -8,8 +8,10 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +65,7 @@ public final class WorkerActivity {
     }
 
     /** Logs the totals since the start at level DEBUG. The name tells this worker from those of the warm-up. */
-    public void logTotals(String workerName) {
+    public void logTotals(String workerName, Supplier<Map<String, Long>> sentCountsByMessage) {
         if (!LOG.isDebugEnabled()) {
             return;
         }
@@ -74,6 +76,9 @@ public final class WorkerActivity {
             if (state != State.NO_TASK) {
                 event = event.addKeyValue(name + "_driver_ms", getDriverMillis(state));
             }
+        }
+        for (Map.Entry<String, Long> count : sentCountsByMessage.get().entrySet()) {
+            event = event.addKeyValue("sent_" + count.getKey(), count.getValue());
         }
         event.log("Worker activity");
     }
