@@ -19,6 +19,7 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.TicketHistory;
@@ -31,6 +32,7 @@ import gangway.plan.ResourceVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -87,6 +89,51 @@ final class TicketLifeCycleTest {
                         Map.entry(running, ResourceVector.of(4, 4)),
                         Map.entry(head, ResourceVector.of(4, 0)),
                         Map.entry(follower, ResourceVector.of(0, 1)));
+    }
+
+    @Test
+    void asksForAnotherPlanWheneverATicketsPositionHasHalved() {
+        List<Long> ticketIds = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            first.performEffects(first.controller.submitQuery(
+                    first.controller.allocateId(),
+                    createRequest("a", null, false, false),
+                    new Demand(ResourceVector.of(4), 4, false, /* estimatedCpuNanos= */ 1_000_000_000)));
+            ticketIds.add(first.getLast(CoordinatorEffect.TicketAccepted.class).ticketId());
+        }
+        long lastQueryId = first.getLast(CoordinatorEffect.TicketAccepted.class).queryId();
+        List<Integer> reviewedPositions = new ArrayList<>();
+
+        for (int position = 38; position >= 0; position--) {
+            for (int pollCount = 0; pollCount < 2; pollCount++) {
+                cluster.advanceTime(500);
+                first.performEffects(first.controller.reportLoads(List.of()));
+                cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+            }
+            long reviewCount = first.listEffects(CoordinatorEffect.PlanReviewDue.class).stream()
+                    .filter(review -> review.queryId() == lastQueryId)
+                    .count();
+            reviewedPositions.addAll(Collections.nCopies((int) reviewCount - reviewedPositions.size(), position));
+            first.releaseTicket(ticketIds.removeFirst());
+        }
+
+        assertThat(reviewedPositions).containsExactly(32, 16, 8, 4, 2, 1);
+    }
+
+    @Test
+    void relaysTheLoadsThatAnotherCoordinatorHasReported() {
+        ControlFixture.Coordinator other = cluster.startCoordinator("other");
+        cluster.advanceTime(1_000);
+
+        other.performEffects(other.controller.reportLoads(List.of(new WorkerLoad(1, 0, 7_000, 2))));
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+        first.performEffects(first.controller.reportLoads(List.of(new WorkerLoad(1, 1_000, 5, 1))));
+        cluster.advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+
+        assertThat(first.listEffects(CoordinatorEffect.LoadsUpdated.class))
+                .flatMap(CoordinatorEffect.LoadsUpdated::loads)
+                .extracting(WorkerLoad::backlogNanos)
+                .containsExactly(7_000L);
     }
 
     @Test

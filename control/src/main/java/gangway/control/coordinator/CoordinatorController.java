@@ -12,9 +12,11 @@ import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Forecast;
@@ -133,6 +135,14 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Shares {@code loads} with the other coordinators. {@code LoadsUpdated} and {@code PlanReviewDue} may follow. */
+    public List<CoordinatorEffect> reportLoads(List<WorkerLoad> loads) {
+        if (!loads.isEmpty() || queries.getQueryCount() > 0) {
+            channel.sendToLeader(new ManagerMessage.LoadReport(getCoordinatorId(), loads));
+        }
+        return drainEffects();
+    }
+
     /**
      * Answers {@code PlanRequired} with an error. After SQLSTATE 58030, a shard without a readable replica, {@code
      * PlanRequired} repeats until the plan timeout. After any other, {@code QueryEnded} follows at once.
@@ -247,6 +257,10 @@ public final class CoordinatorController {
             }
             case CoordinatorMessage.HealthChange change ->
                 effects.add(new CoordinatorEffect.HealthUpdated(change.health()));
+            case CoordinatorMessage.LoadReply reply -> {
+                effects.add(new CoordinatorEffect.LoadsUpdated(reply.loads()));
+                reply.positions().forEach(position -> queries.onPosition(position, nowMillis));
+            }
             case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
             case CoordinatorMessage.RegistrationRefusal refusal -> {
                 if (refusal.bootId() == bootId) {
@@ -374,7 +388,7 @@ public final class CoordinatorController {
             case Event.TicketJoined(long queryId, long ticketId) -> queries.onJoined(queryId, ticketId);
             case Event.TicketRefused(long queryId, SqlError error) -> queries.onRefused(queryId, error);
             case Event.TicketQueued(long ticketId, QueueStatus status, Forecast forecast) ->
-                queries.onQueued(ticketId, status, forecast);
+                queries.onQueued(ticketId, status, forecast, nowMillis);
             case Event.TicketGranted(Grant grant) -> {
                 recentGrants.add(grant);
                 queries.onGranted(grant, catalog);

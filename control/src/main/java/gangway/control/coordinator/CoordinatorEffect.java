@@ -8,6 +8,7 @@ import gangway.control.protocol.Event;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.Forecast;
 import gangway.control.ticket.Grant;
@@ -46,6 +47,11 @@ public sealed interface CoordinatorEffect {
     record TicketsErased(Event.TicketsErased erasure) implements CoordinatorEffect {}
 
     record HealthUpdated(ClusterHealth health) implements CoordinatorEffect {}
+
+    record LoadsUpdated(List<WorkerLoad> loads) implements CoordinatorEffect {}
+
+    /** The ticket will soon be admitted. The host may plan it again, and call {@code improvePlan}. */
+    record PlanReviewDue(long queryId) implements CoordinatorEffect {}
 
     /** The ticket is committed, and its id may be given to the client. */
     record TicketAccepted(long queryId, long ticketId) implements CoordinatorEffect {}

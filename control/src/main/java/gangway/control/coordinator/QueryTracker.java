@@ -12,7 +12,9 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
+import gangway.control.protocol.QueuePosition;
 import gangway.control.protocol.Timeouts;
+import gangway.control.query.PlanReviewSchedule;
 import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Forecast;
@@ -58,6 +60,10 @@ final class QueryTracker {
         boolean isLastPlan;
 
         boolean awaitsWritableTable;
+
+        /** Null until the ticket has to wait, and again from its grant. */
+        @Nullable
+        PlanReviewSchedule reviews;
 
         Query(long queryId, boolean isDetached, boolean isAttachedRead) {
             this.queryId = queryId;
@@ -193,10 +199,24 @@ final class QueryTracker {
         effects.accept(new CoordinatorEffect.PlanRequired(queryId));
     }
 
-    void onQueued(long ticketId, QueueStatus status, @Nullable Forecast forecast) {
-        applyToOwned(
-                ticketId,
-                query -> effects.accept(new CoordinatorEffect.TicketQueued(query.queryId, ticketId, status, forecast)));
+    void onQueued(long ticketId, QueueStatus status, @Nullable Forecast forecast, long nowMillis) {
+        applyToOwned(ticketId, query -> {
+            query.reviews = new PlanReviewSchedule(nowMillis);
+            effects.accept(new CoordinatorEffect.TicketQueued(query.queryId, ticketId, status, forecast));
+        });
+    }
+
+    void onPosition(QueuePosition position, long nowMillis) {
+        applyToOwned(position.ticketId(), query -> {
+            if (query.grantIndex != 0) {
+                return;
+            }
+            if (query.reviews == null) {
+                query.reviews = new PlanReviewSchedule(nowMillis);
+            } else if (query.reviews.tryStartReview(position.position(), nowMillis)) {
+                effects.accept(new CoordinatorEffect.PlanReviewDue(query.queryId));
+            }
+        });
     }
 
     void onPlanRequired(long ticketId) {
@@ -206,6 +226,7 @@ final class QueryTracker {
     void onGranted(Grant grant, Catalog catalog) {
         applyToOwned(grant.ticketId(), query -> {
             query.grantIndex = grant.grantIndex();
+            query.reviews = null;
             resetPlanTimeout(query);
             effects.accept(new CoordinatorEffect.TicketGranted(query.queryId, grant, catalog));
         });

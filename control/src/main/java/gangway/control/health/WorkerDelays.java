@@ -1,8 +1,11 @@
 package gangway.control.health;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
+import gangway.control.protocol.WorkerLoad;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * those, all plans would choose the same replica. See journal/scheduling-by-work.md.
  */
 final class WorkerDelays {
-    private static final long MAX_AGE_MILLIS = 3_000;
+    /**
+     * A task on a busy cluster takes about this long even on a worker without a backlog, times that worker's slowdown. A slow worker
+     * thus stays unattractive after its backlog has drained.
+     */
+    private static final double TYPICAL_TASK_NANOS = 50_000_000;
+
+    /** Below this backlog on every worker, other replicas would gain nothing. */
+    private static final long MIN_BUSY_NANOS = 50_000_000;
 
     /** Queued work decays with this time constant, so that of a cancelled or paused ticket needs no removal. */
     private static final double QUEUED_WORK_DECAY_MILLIS = 10_000;
@@ -43,9 +53,16 @@ final class WorkerDelays {
         }
     }
 
-    private record Delay(long nanos, long expiryMillis) {}
+    private record Transit(long nanos, long expiryMillis) {}
 
-    private final Map<Integer, Delay> delaysByWorker = new ConcurrentHashMap<>();
+    private final LoadTable loads = new LoadTable();
+
+    /** The loads that this coordinator has heard itself, and has not yet shared. */
+    private final LoadTable ownLoads = new LoadTable();
+
+    /** They depend on this coordinator's links and pauses, so they are not shared. */
+    private final Map<Integer, Transit> transitsByWorker = new ConcurrentHashMap<>();
+
     private final Map<Integer, QueuedWork> queuedWorkByWorker = new ConcurrentHashMap<>();
 
     /** The work of this coordinator's plans since the start of the rebalancing. */
@@ -53,8 +70,39 @@ final class WorkerDelays {
 
     private volatile long rebalancingEndMillis = Long.MIN_VALUE;
 
-    void recordDelay(int workerIndex, long delayNanos, long nowMillis) {
-        delaysByWorker.put(workerIndex, new Delay(delayNanos, nowMillis + MAX_AGE_MILLIS));
+    private volatile double taskNanos;
+    private volatile boolean isBusy;
+
+    void recordReport(WorkerLoad load, long transitNanos, long nowMillis) {
+        loads.addLoad(load, nowMillis);
+        ownLoads.addLoad(load, nowMillis);
+        transitsByWorker.put(load.workerIndex(), new Transit(transitNanos, nowMillis + LoadTable.MAX_AGE_MILLIS));
+    }
+
+    void addSharedLoads(List<WorkerLoad> sharedLoads, long nowMillis) {
+        sharedLoads.forEach(load -> loads.addLoad(load, nowMillis));
+        updateSummary(nowMillis);
+    }
+
+    /** Returns the loads since the previous call. One that arrives meanwhile may be lost. */
+    List<WorkerLoad> pollOwnLoads(long nowMillis) {
+        List<WorkerLoad> polled = ownLoads.listLoads(nowMillis);
+        ownLoads.clear();
+        updateSummary(nowMillis);
+        return polled;
+    }
+
+    private void updateSummary(long nowMillis) {
+        LongSummaryStatistics backlogs = loads.listLoads(nowMillis).stream()
+                .mapToLong(WorkerLoad::backlogNanos)
+                .summaryStatistics();
+        taskNanos = Math.min(TYPICAL_TASK_NANOS, backlogs.getAverage());
+        isBusy = backlogs.getMax() >= MIN_BUSY_NANOS;
+    }
+
+    /** Returns whether any worker has a backlog that a plan should avoid. */
+    boolean isBusy() {
+        return isBusy;
     }
 
     void addQueuedWork(int workerIndex, double nanos, long plannedAtMillis) {
@@ -73,14 +121,13 @@ final class WorkerDelays {
             plannedNanosByWorker.clear();
         }
         rebalancingEndMillis = nowMillis + REBALANCING_MILLIS;
-        List<Long> knownNanos = delaysByWorker.values().stream()
-                .filter(delay -> nowMillis <= delay.expiryMillis())
-                .map(Delay::nanos)
-                .toList();
-        if (!knownNanos.isEmpty()) {
-            long medianNanos = (long) Quantiles.median().compute(knownNanos);
-            delaysByWorker.replaceAll((_, delay) -> new Delay(medianNanos, delay.expiryMillis()));
+        List<WorkerLoad> knownLoads = loads.listLoads(nowMillis);
+        if (!knownLoads.isEmpty()) {
+            long medianNanos = (long) Quantiles.median().compute(Lists.transform(knownLoads, WorkerLoad::backlogNanos));
+            knownLoads.forEach(load ->
+                    loads.addLoad(new WorkerLoad(load.workerIndex(), 0, medianNanos, load.slowdown()), nowMillis));
         }
+        transitsByWorker.clear();
     }
 
     /** Returns the CPU time per core that plans have given the worker during the current rebalancing, or NaN if there is none. */
@@ -90,39 +137,27 @@ final class WorkerDelays {
 
     /** Returns whether a worker outside {@code ignoredWorkers} has a far longer delay than the median worker. */
     boolean hasOverloadedWorker(Set<Integer> ignoredWorkers, long nowMillis) {
-        double[] knownDelays = listKnownDelays(ignoredWorkers, nowMillis);
-        return knownDelays.length > 0 && Doubles.max(knownDelays) > computeOverloadNanos(knownDelays);
-    }
-
-    /** Returns the delay above which a worker is overloaded. */
-    double computeOverloadNanos(long nowMillis) {
-        return computeOverloadNanos(listKnownDelays(Set.of(), nowMillis));
-    }
-
-    private static double computeOverloadNanos(double[] knownDelays) {
-        return MIN_OVERLOAD_NANOS
-                + (knownDelays.length == 0
-                        ? 0
-                        : OVERLOAD_FACTOR * Quantiles.median().computeInPlace(knownDelays));
-    }
-
-    private double[] listKnownDelays(Set<Integer> ignoredWorkers, long nowMillis) {
-        return delaysByWorker.keySet().stream()
-                .filter(workerIndex -> !ignoredWorkers.contains(workerIndex))
-                .mapToDouble(workerIndex -> getDelayNanos(workerIndex, nowMillis))
-                .filter(Double::isFinite)
+        double[] knownDelays = loads.listLoads(nowMillis).stream()
+                .filter(load -> !ignoredWorkers.contains(load.workerIndex()))
+                .mapToDouble(load -> getDelayNanos(load.workerIndex(), nowMillis))
                 .toArray();
+        return knownDelays.length > 0
+                && Doubles.max(knownDelays)
+                        > MIN_OVERLOAD_NANOS
+                                + OVERLOAD_FACTOR * Quantiles.median().computeInPlace(knownDelays);
     }
 
     /** Returns NaN for a worker without a recent report. */
     double getDelayNanos(int workerIndex, long nowMillis) {
-        Delay delay = delaysByWorker.get(workerIndex);
-        if (delay == null || nowMillis > delay.expiryMillis()) {
+        LoadTable.Entry load = loads.findEntry(workerIndex, nowMillis);
+        if (load == null) {
             return Double.NaN;
         }
+        Transit transit = transitsByWorker.get(workerIndex);
+        long transitNanos = transit == null || nowMillis > transit.expiryMillis() ? 0 : transit.nanos();
         QueuedWork queued = queuedWorkByWorker.get(workerIndex);
-        double reportedNanos = (double) delay.nanos();
-        double queuedNanos = queued == null ? 0 : QUEUED_WORK_WEIGHT * queued.getNanos(nowMillis);
+        double reportedNanos = (double) (transitNanos + load.backlogNanos()) + load.slowdown() * taskNanos;
+        double queuedNanos = queued == null ? 0 : QUEUED_WORK_WEIGHT * load.slowdown() * queued.getNanos(nowMillis);
         return reportedNanos + Math.min(queuedNanos, MAX_QUEUED_WORK_PER_DELAY * reportedNanos);
     }
 }

@@ -5,6 +5,7 @@ import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
 import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.query.DiscardBudget;
 import gangway.control.query.FailureCause;
 import java.util.HashSet;
@@ -19,9 +20,6 @@ public final class WorkerHealth {
     /** Long enough for a probe to fail, or for a worker that has lost a file to report that to the managers. */
     private static final long SUSPICION_MILLIS = 3_000 * Timeouts.WORKER_TIMEOUT_FACTOR;
 
-    /** The excess delay of a degraded or unreachable worker. */
-    private static final double MAX_EXCESS_NANOS = 60e9;
-
     /** The time from the start of an attempt to the report of a worker that waited for no other worker's rows. */
     public record Sample(int workerIndex, long durationMillis, long processedRowCount) {}
 
@@ -33,7 +31,6 @@ public final class WorkerHealth {
     private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
     private volatile Set<Integer> brokenLinks = Set.of();
     private volatile Set<Integer> slowWorkers = Set.of();
-    private volatile double overloadNanos = Double.POSITIVE_INFINITY;
 
     public void setClusterHealth(ClusterHealth health, long nowMillis) {
         if (!clusterHealth.unreachableWorkers().containsAll(health.unreachableWorkers())
@@ -61,9 +58,18 @@ public final class WorkerHealth {
         return workerIndexes;
     }
 
-    /** Records for how long a task would now be in the network or wait for a core. */
-    public void recordDelay(int workerIndex, long delayNanos, long nowMillis) {
-        delays.recordDelay(workerIndex, delayNanos, nowMillis);
+    /** Records the load in a worker's report, and for how long the start message and the report were in the network. */
+    public void recordReport(WorkerLoad load, long transitNanos, long nowMillis) {
+        delays.recordReport(load, transitNanos, nowMillis);
+    }
+
+    /** Returns the loads that {@link #recordReport} got since the previous call, for the other coordinators. */
+    public List<WorkerLoad> pollOwnLoads(long nowMillis) {
+        return delays.pollOwnLoads(nowMillis);
+    }
+
+    public void addSharedLoads(List<WorkerLoad> loads, long nowMillis) {
+        delays.addSharedLoads(loads, nowMillis);
     }
 
     /** Records the CPU time per core of a task that waits for its grant. The negated {@code nanos}, with the same time, removes it. */
@@ -78,7 +84,6 @@ public final class WorkerHealth {
     /** Takes the results of this coordinator's probes, and returns the evidence for the managers. */
     public HealthReport updateEvidence(
             Map<Integer, String> unreachableWorkers, Set<Integer> slowLinks, int workerCount, long nowMillis) {
-        overloadNanos = delays.computeOverloadNanos(nowMillis);
         suspicionExpiriesByWorker.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
         Set<Integer> workerIndexes = Set.copyOf(Sets.union(slowLinks, stragglerDetector.findStragglers(nowMillis)));
         slowWorkers =
@@ -137,18 +142,9 @@ public final class WorkerHealth {
         return workerIndexes;
     }
 
-    /** Returns by how much the delays of {@code workerIndexes} exceed that of an overloaded worker, in total. */
-    public double sumExcessDelayNanos(int[] workerIndexes, long nowMillis) {
-        double sumNanos = 0;
-        for (int workerIndex : workerIndexes) {
-            double excessNanos = getDelayNanos(workerIndex, nowMillis) - overloadNanos;
-            if (getDegradedWorkers().contains(workerIndex) || excessNanos > MAX_EXCESS_NANOS) {
-                sumNanos += MAX_EXCESS_NANOS;
-            } else if (excessNanos > 0) {
-                sumNanos += excessNanos;
-            }
-        }
-        return sumNanos;
+    /** Returns whether the choice of replicas now matters, so that a queued ticket would gain from a new plan. */
+    public boolean hasBusyWorker() {
+        return delays.isBusy() || !getDegradedWorkers().isEmpty();
     }
 
     /** See {@link WorkerDelays#getPlannedNanos}. */

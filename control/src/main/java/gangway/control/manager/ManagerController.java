@@ -60,6 +60,7 @@ public final class ManagerController {
     private final CoordinatorMonitor coordinatorMonitor;
     private final WorkerMonitor workerMonitor;
     private final CatalogServer catalogServer;
+    private final LoadRelay loadRelay;
     private final LargeCommitQueue largeCommits;
 
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
@@ -89,6 +90,7 @@ public final class ManagerController {
         coordinatorMonitor = new CoordinatorMonitor(context);
         workerMonitor = new WorkerMonitor(context, backgroundExecutor);
         catalogServer = new CatalogServer(context);
+        loadRelay = new LoadRelay(context);
 
         largeCommits = new LargeCommitQueue(context);
         this.name = name;
@@ -161,6 +163,7 @@ public final class ManagerController {
                     updateHealth(nowMillis);
                 }
             }
+            case ManagerMessage.LoadReport report -> loadRelay.onReport(sender, report, nowMillis);
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
             case ManagerMessage.SpaceShortage shortage -> workerMonitor.onSpaceShortage(shortage, timeMillis);

@@ -45,6 +45,9 @@ public sealed interface CoordinatorMessage {
     /** The leader's verdict has changed. */
     record HealthChange(ClusterHealth health) implements CoordinatorMessage {}
 
+    /** The newest loads that any coordinator has reported, and the receiver's tickets that are near the heads of their queues. */
+    record LoadReply(List<WorkerLoad> loads, List<QueuePosition> positions) implements CoordinatorMessage {}
+
     record CatalogReply(
             long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)
             implements CoordinatorMessage {}

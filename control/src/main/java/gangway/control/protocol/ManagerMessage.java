@@ -18,6 +18,7 @@ public sealed interface ManagerMessage
                 ManagerMessage.CatalogRequest,
                 ManagerMessage.Heartbeat,
                 ManagerMessage.HealthReport,
+                ManagerMessage.LoadReport,
                 ManagerMessage.SpeedReport,
                 ManagerMessage.StorageReport,
                 ManagerMessage.SpaceShortage {
@@ -87,6 +88,9 @@ public sealed interface ManagerMessage
 
     /** The differences between a worker's disk and a {@link StorageManifest}. */
     record StorageReport(long bootId, CatalogChange.ReportFiles report) implements ManagerMessage {}
+
+    /** What the workers have told a coordinator since its previous report. It asks the leader for a {@code LoadReply}. */
+    record LoadReport(int coordinatorId, List<WorkerLoad> loads) implements ManagerMessage {}
 
     /**
      * A node's current evidence about workers. The node repeats it for as long as it has any.

@@ -232,6 +232,12 @@ public final class ClusterStateMachine {
         return ticket == null ? null : ticket.admission;
     }
 
+    /** Returns the id of the coordinator that owns an unfinished ticket, or 0. */
+    public int getOwnerId(long ticketId) {
+        LiveTicket ticket = tickets.findTicket(ticketId);
+        return ticket == null ? 0 : ticket.ownerId;
+    }
+
     public int getGrantCount() {
         return scheduler.getLedger().getGrantCount();
     }

@@ -3,6 +3,8 @@ package gangway.control.health;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import gangway.control.protocol.WorkerLoad;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerDelaysTest {
@@ -10,8 +12,8 @@ class WorkerDelaysTest {
 
     @Test
     void keepsTheLatestDelayOfEachWorker() {
-        delays.recordDelay(1, 400, 0);
-        delays.recordDelay(1, 300, 100);
+        recordBacklog(1, 400, 0);
+        recordBacklog(1, 300, 100);
 
         assertThat(delays.getDelayNanos(1, 200)).isEqualTo(300);
         assertThat(delays.getDelayNanos(2, 200)).isNaN();
@@ -19,7 +21,7 @@ class WorkerDelaysTest {
 
     @Test
     void addsQueuedWorkUntilItIsRemovedOrHasDecayed() {
-        delays.recordDelay(1, 1000, 0);
+        recordBacklog(1, 1000, 0);
         delays.addQueuedWork(1, 300, 0);
         assertThat(delays.getDelayNanos(1, 0)).isEqualTo(1600);
 
@@ -27,13 +29,13 @@ class WorkerDelaysTest {
         delays.addQueuedWork(1, -300, 0);
         assertThat(delays.getDelayNanos(1, 1000)).isCloseTo(2000, within(0.01));
 
-        delays.recordDelay(1, 1000, 100_000);
+        recordBacklog(1, 1000, 100_000);
         assertThat(delays.getDelayNanos(1, 100_000)).isCloseTo(1000, within(1.0));
     }
 
     @Test
     void limitsQueuedWorkOfIdleWorker() {
-        delays.recordDelay(1, 100, 0);
+        recordBacklog(1, 100, 0);
         delays.addQueuedWork(1, 1e12, 0);
 
         assertThat(delays.getDelayNanos(1, 0)).isEqualTo(1100);
@@ -41,10 +43,47 @@ class WorkerDelaysTest {
 
     @Test
     void discardsDelayOfWorkerThatPlansNoLongerUse() {
-        delays.recordDelay(1, 400, 0);
+        recordBacklog(1, 400, 0);
         assertThat(delays.getDelayNanos(1, 10_000)).isNaN();
 
-        delays.recordDelay(1, 8, 10_000);
+        recordBacklog(1, 8, 10_000);
         assertThat(delays.getDelayNanos(1, 10_000)).isEqualTo(8);
+    }
+
+    @Test
+    void learnsTheLoadsThatOtherCoordinatorsHaveHeard() {
+        WorkerDelays other = new WorkerDelays();
+        LoadTable leader = new LoadTable();
+        other.recordReport(new WorkerLoad(1, 0, 9_000, 1), /* transitNanos= */ 500, 7_000);
+        other.recordReport(new WorkerLoad(2, 0, 9_000, 1), /* transitNanos= */ 500, 7_000);
+        recordBacklog(2, 3_000, 1_050);
+
+        other.pollOwnLoads(7_100).forEach(load -> leader.addLoad(load, 100));
+        delays.addSharedLoads(leader.listLoads(100), 1_100);
+
+        long meanBacklogNanos = 6_000;
+        assertThat(delays.getDelayNanos(1, 1_100)).isEqualTo(9_000 + meanBacklogNanos);
+        assertThat(delays.getDelayNanos(2, 1_100)).isEqualTo(3_000 + meanBacklogNanos);
+        assertThat(delays.getDelayNanos(1, 1_001 + LoadTable.MAX_AGE_MILLIS)).isNaN();
+        assertThat(other.pollOwnLoads(7_200)).isEmpty();
+        assertThat(delays.pollOwnLoads(1_200))
+                .extracting(WorkerLoad::workerIndex)
+                .containsExactly(2);
+    }
+
+    @Test
+    void pricesASlowWorkerWithoutBacklogOnlyWhileOthersAreBusy() {
+        delays.addSharedLoads(List.of(new WorkerLoad(1, 0, 0, 5), new WorkerLoad(2, 0, 0, 1)), 0);
+        assertThat(delays.getDelayNanos(1, 0)).isZero();
+        assertThat(delays.isBusy()).isFalse();
+
+        delays.addSharedLoads(List.of(new WorkerLoad(2, 0, 100_000_000, 1)), 1);
+
+        assertThat(delays.getDelayNanos(1, 1)).isGreaterThan(delays.getDelayNanos(2, 1));
+        assertThat(delays.isBusy()).isTrue();
+    }
+
+    private void recordBacklog(int workerIndex, long backlogNanos, long nowMillis) {
+        delays.recordReport(new WorkerLoad(workerIndex, 0, backlogNanos, 1), 0, nowMillis);
     }
 }

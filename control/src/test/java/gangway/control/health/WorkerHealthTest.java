@@ -3,7 +3,7 @@ package gangway.control.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.protocol.ClusterHealth;
-import java.util.Map;
+import gangway.control.protocol.WorkerLoad;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -15,22 +15,10 @@ class WorkerHealthTest {
     private final WorkerHealth health = new WorkerHealth();
 
     @Test
-    void sumsOnlyTheDelaysBeyondOverload() {
-        for (int worker = 0; worker < WORKER_COUNT - 1; worker++) {
-            health.recordDelay(worker, worker == SLOW_WORKER ? 4_000_000_000L : 1_000_000_000, 0);
-        }
-        health.updateEvidence(Map.of(), Set.of(), WORKER_COUNT, 0);
-
-        assertThat(health.sumExcessDelayNanos(new int[] {0, WORKER_COUNT - 1}, 0))
-                .isZero();
-        assertThat(health.sumExcessDelayNanos(new int[] {0, SLOW_WORKER}, 0)).isEqualTo(1.5e9);
-    }
-
-    @Test
     void avoidsADegradedWorkerEvenIfAnotherIsOverloaded() {
         health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(SLOW_WORKER)), 0);
         for (int worker = 0; worker < WORKER_COUNT; worker++) {
-            health.recordDelay(worker, worker == 0 ? 9_000_000_000L : 1_000_000_000, 0);
+            recordBacklog(worker, worker == 0 ? 9_000_000_000L : 1_000_000_000, 0);
         }
 
         assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).containsExactly(SLOW_WORKER);
@@ -39,7 +27,7 @@ class WorkerHealthTest {
     @Test
     void countsPlannedWorkInsteadOfEarlierDelaysAfterAVerdict() {
         for (int worker = 0; worker <= 4; worker++) {
-            health.recordDelay(worker, 1_000L * worker, 0);
+            recordBacklog(worker, 1_000L * worker, 0);
         }
         assertThat(health.getPlannedNanos(1, 0)).isNaN();
 
@@ -56,12 +44,16 @@ class WorkerHealthTest {
     void avoidsASlowWorkerUnlessAnotherIsOverloaded() {
         health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of()), 0);
         for (int worker = 0; worker < WORKER_COUNT; worker++) {
-            health.recordDelay(worker, worker == SLOW_WORKER ? 9_000_000_000L : 1_000_000_000, 0);
+            recordBacklog(worker, worker == SLOW_WORKER ? 9_000_000_000L : 1_000_000_000, 0);
         }
         assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).containsExactly(SLOW_WORKER);
 
-        health.recordDelay(SLOW_WORKER + 1, 9_000_000_000L, 0);
+        recordBacklog(SLOW_WORKER + 1, 9_000_000_000L, 0);
 
         assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).isEmpty();
+    }
+
+    private void recordBacklog(int workerIndex, long backlogNanos, long nowMillis) {
+        health.recordReport(new WorkerLoad(workerIndex, 0, backlogNanos, 1), 0, nowMillis);
     }
 }

@@ -8,6 +8,7 @@ import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.health.LinkTracker;
 import gangway.control.health.WorkerHealth;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.query.AttemptTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
@@ -326,8 +327,10 @@ final class Attempt {
             long transitNanos = Math.max(0, System.nanoTime() - runStartNanos - report.elapsedNanos());
             services.workers()
                     .getHealth()
-                    .recordDelay(
-                            report.workerIndex(), transitNanos + report.backlogNanos(), NodeTimer.readClockMillis());
+                    .recordReport(
+                            new WorkerLoad(report.workerIndex(), 0, report.backlogNanos(), report.slowdown()),
+                            transitNanos,
+                            NodeTimer.readClockMillis());
         }
     }
 

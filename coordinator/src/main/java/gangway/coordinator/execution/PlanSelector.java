@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
     private static final int MAX_UNREACHABLE_REPLAN_COUNT = 4;
-    private static final int MAX_IMPROVEMENT_COUNT = 2;
     private static final long HEAP_BYTES_PER_TASK = 256;
 
     /** The estimated CPU time per worker up to which a plan may run on a minimal vector. */
@@ -38,6 +37,8 @@ final class PlanSelector {
 
     /** Only the row count that the planner assumes for a {@code COPY} stream gives a greater estimate. */
     private static final long MAX_BUFFERED_INPUT_CPU_NANOS = 1_000_000_000_000L;
+
+    private record EarlierPlan(DistributedPlan plan, Set<Integer> knownDegradedWorkers) {}
 
     private final QuerySpecification.DistributedWork work;
     private final String team;
@@ -53,7 +54,7 @@ final class PlanSelector {
     private @Nullable QueuedPlan queuedPlan;
 
     /** The plans that {@link #improvePlan} has replaced. The managers may grant the vector of any of them. */
-    private final List<DistributedPlan> earlierPlans = new ArrayList<>();
+    private final List<EarlierPlan> earlierPlans = new ArrayList<>();
 
     /** The current plan uses these workers only where it has no choice. */
     private Set<Integer> knownDegradedWorkers = Set.of();
@@ -99,29 +100,25 @@ final class PlanSelector {
         return created;
     }
 
-    /** Returns whether the current plan is that of a queued read, and has a worker that is now far busier than the others. */
-    boolean usesOverloadedWorker() {
-        return queuedPlan != null
-                && earlierPlans.size() < MAX_IMPROVEMENT_COUNT
-                && requireNonNull(plan).findWrite() == null
-                && sumExcessDelayNanos(plan) > 0;
+    /** Returns whether the current plan is that of a queued read, for which other replicas may now be better. */
+    boolean canImprovePlan() {
+        return queuedPlan != null && requireNonNull(plan).findWrite() == null && health.hasBusyWorker();
     }
 
-    /** Replaces the plan if a new one has less than half of its excess delay, and returns whether it did. */
-    boolean improvePlan(Catalog catalog) {
+    /** Replaces the plan, and returns whether the managers need its demand, because that of the previous one may not suffice. */
+    boolean improvePlan(Catalog catalog, PlanConstraints constraints) {
         DistributedPlan current = requireNonNull(plan);
+        Demand previous = getDemand(constraints);
+        Set<Integer> degradedWorkers = health.getDegradedWorkers();
         DistributedPlan candidate = callPlanner(catalog);
-        if (2 * sumExcessDelayNanos(candidate) >= sumExcessDelayNanos(current)) {
-            return false;
-        }
         removeQueuedPlan();
-        earlierPlans.add(current);
+        earlierPlans.add(new EarlierPlan(current, knownDegradedWorkers));
         setQueuedPlan(candidate, catalog);
-        return true;
-    }
-
-    private double sumExcessDelayNanos(DistributedPlan candidate) {
-        return health.sumExcessDelayNanos(candidate.vector().getWorkers(), NodeTimer.readClockMillis());
+        knownDegradedWorkers = degradedWorkers;
+        Demand demand = getDemand(constraints);
+        return !(demand.vector().equals(previous.vector())
+                && demand.minThreadCount() == previous.minThreadCount()
+                && demand.allowsMinimalVector() == previous.allowsMinimalVector());
     }
 
     private void setQueuedPlan(DistributedPlan newPlan, Catalog catalog) {
@@ -187,10 +184,7 @@ final class PlanSelector {
     Demand getDemand(PlanConstraints constraints) {
         DistributedPlan current = requireNonNull(plan);
         long cpuNanos = current.estimatedCpuNanos();
-        boolean isSmall = constraints.allowsMinimalVector()
-                && cpuNanos > 0
-                && cpuNanos <= MAX_MINIMAL_CPU_NANOS * current.vector().getWorkerCount()
-                && current.stages().stream().noneMatch(Stage::isSleeping);
+        boolean isSmall = constraints.allowsMinimalVector() && isSmall(current);
         boolean isUnbounded = work.input() != null && cpuNanos > MAX_BUFFERED_INPUT_CPU_NANOS;
         return new Demand(
                 current.vector(),
@@ -199,12 +193,30 @@ final class PlanSelector {
                 isUnbounded ? Demand.UNBOUNDED_CPU_NANOS : cpuNanos);
     }
 
+    private static boolean isSmall(DistributedPlan candidate) {
+        long cpuNanos = candidate.estimatedCpuNanos();
+        return cpuNanos > 0
+                && cpuNanos <= MAX_MINIMAL_CPU_NANOS * candidate.vector().getWorkerCount()
+                && candidate.stages().stream().noneMatch(Stage::isSleeping);
+    }
+
+    /** Returns whether the managers may have sized the demand of {@code candidate} to {@code granted}. */
+    private static boolean matchesGrant(DistributedPlan candidate, ResourceVector granted) {
+        int maxThreadCount = granted.getMaxThreads();
+        return maxThreadCount > 0
+                && candidate.vector().limitThreads(maxThreadCount).equals(granted)
+                && (isSmall(candidate) || PlanResizer.countMinThreads(candidate) <= maxThreadCount);
+    }
+
     /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */
     @Nullable
     DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
-        for (DistributedPlan earlier : earlierPlans) {
-            if (Arrays.equals(earlier.vector().getWorkers(), granted.getWorkers())) {
-                plan = earlier;
+        if (!earlierPlans.isEmpty() && !matchesGrant(requireNonNull(plan), granted)) {
+            for (EarlierPlan earlier : earlierPlans) {
+                if (matchesGrant(earlier.plan(), granted)) {
+                    plan = earlier.plan();
+                    knownDegradedWorkers = earlier.knownDegradedWorkers();
+                }
             }
         }
         earlierPlans.clear();

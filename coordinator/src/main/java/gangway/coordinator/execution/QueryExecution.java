@@ -131,7 +131,10 @@ final class QueryExecution {
 
     void onQueued(QueryHandle.QueueNotice notice) {
         handle.publishNotice(notice);
-        planReview.onQueued();
+    }
+
+    void onPlanReviewDue() {
+        planReview.onReviewDue();
     }
 
     void onPlanRequired() {

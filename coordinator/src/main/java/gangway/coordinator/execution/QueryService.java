@@ -13,6 +13,7 @@ import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
+import gangway.control.protocol.WorkerLoad;
 import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Forecast;
@@ -145,6 +146,8 @@ public final class QueryService implements AutoCloseable {
         timer.schedulePeriodic(AuditReporter.FLUSH_INTERVAL, auditReporter::flushReports);
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             services.workers().onTick();
+            List<WorkerLoad> loads = services.workers().getHealth().pollOwnLoads(NodeTimer.readClockMillis());
+            services.controlPlane().enqueueStep(controller -> controller.reportLoads(loads));
             attempts.values().forEach(Attempt::onTick);
             services.retainedResults().dropExpiredResults();
             services.resultCache().runMaintenance();
@@ -334,6 +337,10 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.TicketsErased(Event.TicketsErased erasure) -> eraser.onTicketsErased(erasure);
             case CoordinatorEffect.HealthUpdated(ClusterHealth health) ->
                 services.workers().getHealth().setClusterHealth(health, NodeTimer.readClockMillis());
+            case CoordinatorEffect.LoadsUpdated(List<WorkerLoad> loads) ->
+                services.workers().getHealth().addSharedLoads(loads, NodeTimer.readClockMillis());
+            case CoordinatorEffect.PlanReviewDue(long queryId) ->
+                routeToQuery(queryId, QueryExecution::onPlanReviewDue);
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
             default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);

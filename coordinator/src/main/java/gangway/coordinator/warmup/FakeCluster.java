@@ -122,7 +122,7 @@ final class FakeCluster implements AutoCloseable {
             }
         }
         return new QueryReport(
-                start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result, 0, 0);
+                start.grant().grantIndex(), start.grant().workerIndex(), 0, true, null, 1, tasks, result, 0, 0, 1);
     }
 
     private static List<ScanAssignment> listScans(TaskAssignment task, PlanNode root) {

@@ -67,6 +67,7 @@ class CompletenessCheckTest {
                 List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of(), null)),
                 null,
                 0,
-                0));
+                0,
+                1));
     }
 }

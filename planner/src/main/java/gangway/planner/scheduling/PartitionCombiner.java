@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Gives several partitions to each of few workers, which saves the overhead of the other tasks. Work has a price on each
- * worker, which is the square root of its load. A greedy search minimizes the total price of the partitions and their tasks.
+ * worker, which is its load. A greedy search minimizes the total price of the partitions and their tasks.
  */
 final class PartitionCombiner {
     private final int[][] candidatesByPartition;
@@ -40,7 +40,7 @@ final class PartitionCombiner {
         }
         priceByWorker = new double[workerBound];
         workByWorker = new double[workerBound];
-        partitionsByWorker.keySet().forEach(worker -> priceByWorker[worker] = Math.sqrt(loads.drawLoad(worker)));
+        partitionsByWorker.keySet().forEach(worker -> priceByWorker[worker] = loads.drawLoad(worker));
         deferredCosts = new double[candidatesByPartition.length];
         Arrays.setAll(deferredCosts, this::estimateDeferredCost);
         workerByPartition = new int[candidatesByPartition.length];

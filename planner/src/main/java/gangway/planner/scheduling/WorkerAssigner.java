@@ -300,8 +300,9 @@ final class WorkerAssigner {
             }
         }
         if (isBusy) {
-            // The workers of large shards are always among the used ones, and they are the busiest.
-            int[] pool = 2 * taskCount > candidates.length
+            // The workers of large shards are always among the used ones, and they are the busiest. Without a
+            // full mesh, other workers would need new connections.
+            int[] pool = 2 * taskCount > candidates.length || grid.getWorkerCount() <= Costs.MAX_FULL_MESH_WORKER_COUNT
                     ? removeAvoidedWorkers(eligibleWorkers.stream().toArray())
                     : candidates;
             candidates = loads.selectLeastLoaded(pool, Math.max(taskCount, pool.length / 2));

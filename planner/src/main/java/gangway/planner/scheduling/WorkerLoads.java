@@ -20,7 +20,7 @@ final class WorkerLoads {
     static final double IDLE_DELAY_NANOS = 10_000_000;
 
     /** All coordinators see similar and outdated delays, so each plan adds up to this fraction to them at random. */
-    private static final double MAX_NOISE = 0.5;
+    private static final double MAX_NOISE = 0.25;
 
     private static final double OVERLOAD_FACTOR = 4;
 

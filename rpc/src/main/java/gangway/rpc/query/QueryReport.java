@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param peakThreadCount the most permits that were in use at one time
  * @param resultTail the last message of the worker's result stream, if it has one
  * @param elapsedNanos the time since the worker received the start message
- * @param backlogNanos the estimated remaining CPU time per core of the queries that wait for a core
+ * @param backlogNanos the estimated time for the queries that wait for a core, or for the worker's link
+ * @param slowdown the time that the worker has recently needed for each unit of its drivers' CPU time
  */
 public record QueryReport(
         long grantIndex,
@@ -26,7 +27,8 @@ public record QueryReport(
         List<TaskReport> tasks,
         @Nullable StreamData resultTail,
         long elapsedNanos,
-        long backlogNanos)
+        long backlogNanos,
+        double slowdown)
         implements BulkMessage {
     public QueryReport withoutOutputPages() {
         return new QueryReport(
@@ -39,6 +41,7 @@ public record QueryReport(
                 tasks.stream().map(TaskReport::withoutOutputPages).toList(),
                 resultTail,
                 elapsedNanos,
-                backlogNanos);
+                backlogNanos,
+                slowdown);
     }
 }

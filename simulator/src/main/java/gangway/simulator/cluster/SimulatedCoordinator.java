@@ -249,6 +249,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.CatalogUpdated _,
                     CoordinatorEffect.ChangesCommitted _,
                     CoordinatorEffect.HealthUpdated _,
+                    CoordinatorEffect.LoadsUpdated _,
+                    CoordinatorEffect.PlanReviewDue _,
                     CoordinatorEffect.DrainStarted _,
                     CoordinatorEffect.TicketsErased _,
                     CoordinatorEffect.TicketQueued _ -> {}

@@ -226,7 +226,7 @@ public final class QueryRegistry {
             endpoint.send(
                     coordinator,
                     new QueryReport(
-                            cancel.grantIndex(), cancel.workerIndex(), 0, true, CANCELED, 0, List.of(), null, 0, 0));
+                            cancel.grantIndex(), cancel.workerIndex(), 0, true, CANCELED, 0, List.of(), null, 0, 0, 1));
         }
     }
 

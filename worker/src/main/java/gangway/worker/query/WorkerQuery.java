@@ -287,7 +287,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
                     System.nanoTime() - startNanos,
                     Math.max(
                             services.scheduler().estimateBacklogNanos(),
-                            services.sendWindow().estimateBacklogNanos()));
+                            services.sendWindow().estimateBacklogNanos()),
+                    services.scheduler().getSlowdown());
         }
         endpoint.send(coordinator, report);
     }

@@ -43,6 +43,9 @@ public final class CpuScheduler {
     /** The sum over the accounts. */
     private final AtomicLong backlogNanos = new AtomicLong();
 
+    private final SlowdownMeter slowdownMeter;
+    private volatile double slowdown = 1;
+
     /** The foreground carriers whose slices have stalled. */
     private final Set<Carrier> stalledCarriers = new HashSet<>();
 
@@ -54,6 +57,7 @@ public final class CpuScheduler {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
         this.coreCount = coreCount;
         runQueue = new RunQueue<>(coreCount);
+        slowdownMeter = new SlowdownMeter(coreCount);
         lockSuccessorPool = LockSuccessorPool.start(coreCount);
     }
 
@@ -67,7 +71,12 @@ public final class CpuScheduler {
 
     /** Returns about how long the queries that wait for a core will still run. */
     public long estimateBacklogNanos() {
-        return backlogNanos.get() / coreCount;
+        return (long) (slowdown * (double) backlogNanos.get() / coreCount);
+    }
+
+    /** See {@link SlowdownMeter}. */
+    public double getSlowdown() {
+        return slowdown;
     }
 
     /** Returns the elapsed time of all slices so far. */
@@ -172,6 +181,8 @@ public final class CpuScheduler {
             stalledCarriers.remove(caller);
             sliceNanos += slice.elapsedNanos();
             sliceCpuNanos += slice.cpuNanos();
+            slowdownMeter.removeThread(slice);
+            slowdown = slowdownMeter.getSlowdown();
             thread.account.runnableThreadCount--;
             thread.holdsCore = false;
             thread.account.team.runningCount--;
@@ -190,6 +201,7 @@ public final class CpuScheduler {
         thread.account.runnableThreadCount++;
         backlogNanos.addAndGet(thread.account.addQueuedThreads(1));
         runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
+        slowdownMeter.addThread(nowNanos);
     }
 
     /** Returns the carrier that got a thread, which the caller wakes after it has released the lock. */
