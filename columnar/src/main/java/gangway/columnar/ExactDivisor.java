@@ -24,6 +24,17 @@ public record ExactDivisor(long value, long inverse, int shift) {
         }
     }
 
+    /** Divides each value's distance from {@code base}, and writes {@code limit} for a greater quotient or for a remainder. */
+    public void divideDistances(long[] values, int count, long base, long limit, int[] quotients) {
+        long factor = inverse;
+        int distance = shift;
+        for (int index = 0; index < count; index++) {
+            long quotient = Long.rotateRight((values[index] - base) * factor, distance);
+            long outsideMask = (quotient | (limit - quotient)) >> 63;
+            quotients[index] = (int) (quotient ^ ((quotient ^ limit) & outsideMask));
+        }
+    }
+
     /** Reverses {@link #divideValues} in place. */
     public void restoreValues(long[] quotients, int count) {
         long odd = value >>> shift;

@@ -9,6 +9,7 @@ import gangway.plan.node.JoinType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,49 @@ class OrderedJoinTest {
                         type, host.addTable(TYPES, probe), host.addTable(TYPES, build), keys, hasResidual)),
                 host.runPlan(JoinTest.createJoin(
                         type, host.addTable(TYPES, probe), host.addTable(TYPES, shuffled), keys, hasResidual)));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void findsEvenlySpacedKeysAndNoValueBetweenThem(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        int slotCount = 200 + random.nextInt(5000);
+        long step = TestRows.drawElement(random, List.of(999L, 4096L, 60_000_000L, Long.MAX_VALUE / slotCount));
+        long base = random.nextLong(step) - step * (slotCount / 2);
+        List<List<Object>> build = new ArrayList<>();
+        for (long index = 0; index < slotCount; index++) {
+            // One seed in three has a key between the steps, which the sample misses.
+            long key = base + step * random.nextInt(slotCount) + (seed % 3 == 0 && index == 2 ? 1 : 0);
+            build.add(TestRows.createRow(key, "a", 0L, index));
+        }
+        List<List<Object>> probe = TestRows.createRows(
+                6000,
+                index -> TestRows.createRow(
+                        index % 3 == 0
+                                ? (Long) TestRows.drawElement(random, build).getFirst()
+                                : base
+                                        + step * random.nextInt(-9, slotCount + 9)
+                                        + (index % 3 == 1 ? 0 : 1L << random.nextInt(64)),
+                        "b",
+                        0L,
+                        index));
+        Map<List<Object>, List<List<Object>>> buildRowsByKey = TestRows.groupRows(build, List.of(0));
+        List<List<Object>> expected = new ArrayList<>();
+        for (List<Object> row : probe) {
+            buildRowsByKey
+                    .getOrDefault(row.subList(0, 1), List.of())
+                    .forEach(match -> expected.add(TestRows.concatenateRows(row, match)));
+        }
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(JoinTest.createJoin(
+                        JoinType.INNER,
+                        host.addTable(TYPES, probe),
+                        host.addTable(TYPES, build),
+                        List.of(new JoinKey(0, 0, false)),
+                        false)),
+                expected);
     }
 
     /** In {@code neighborPercent} of the rows the id equals that of the previous row, or differs from it by 1. */

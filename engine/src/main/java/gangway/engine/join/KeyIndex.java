@@ -2,7 +2,10 @@ package gangway.engine.join;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import gangway.columnar.Batch;
+import gangway.columnar.ExactDivisor;
+import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.BitmapKeyIndex;
@@ -37,6 +40,11 @@ record KeyIndex(
 
     private static final int MAX_COMBINATIONS_PER_ROW = 16;
 
+    /** The bitmap and the key filter of evenly spaced keys then take less memory than a hash table. */
+    private static final int MAX_STEPS_PER_ROW = 32;
+
+    private static final int SAMPLED_KEY_COUNT = 16;
+
     KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, int[] idByRow) {
         this(finders, keyCount, retainedBytes, idByRow, null, 0);
     }
@@ -61,7 +69,15 @@ record KeyIndex(
     /** Indexes {@code keys} with the fastest structure that suits their values. */
     static KeyIndex indexKeys(TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         if (hasDenseKey(layout, keys, rows)) {
-            return indexByBitmap(keys.getFirst().buildColumn(), rows, checkpoint);
+            return indexByBitmap(createBitmap(keys.getFirst().buildColumn(), 0, rows, checkpoint));
+        }
+        if (keys.size() == 1
+                && rows.getRowCount() >= MIN_HASHED_ROW_COUNT
+                && isPlainInteger(layout, keys.getFirst(), rows)) {
+            BitmapKeyIndex multiples = tryIndexMultiples(keys.getFirst().buildColumn(), rows, checkpoint);
+            if (multiples != null) {
+                return indexByBitmap(multiples);
+            }
         }
         if (!keys.isEmpty() && rows.getRowCount() >= MIN_HASHED_ROW_COUNT && !haveFewCombinations(layout, keys, rows)) {
             KeyWords words = new KeyWords(layout, keys, rows);
@@ -77,19 +93,45 @@ record KeyIndex(
         return indexByKeyTable(layout, keys, rows, checkpoint);
     }
 
-    private static KeyIndex indexByBitmap(int keyColumn, BuildRows rows, Runnable checkpoint) {
-        BitmapKeyIndex bitmap = createBitmap(keyColumn, 0, rows, checkpoint);
+    /** Returns null unless the keys are evenly spaced, apart from gaps, as the timestamps of minutes are. */
+    private static @Nullable BitmapKeyIndex tryIndexMultiples(int keyColumn, BuildRows rows, Runnable checkpoint) {
+        CodeRange range = requireNonNull(rows.getRange(keyColumn));
+        long span = range.getSpan();
+        if (span <= 0) {
+            return null;
+        }
+        long step = span;
+        List<Batch> batches = rows.selectColumns(keyColumn);
+        for (int batchIndex : new int[] {0, batches.size() / 2, batches.size() - 1}) {
+            Batch batch = batches.get(batchIndex);
+            long[] keys = ((LongVector) batch.getColumn(0)).values();
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex += batch.rowCount() / SAMPLED_KEY_COUNT | 1) {
+                step = LongMath.gcd(step, keys[rowIndex] - range.getMinimum());
+            }
+            if (span / step >= Math.min(Integer.MAX_VALUE / 2, (long) MAX_STEPS_PER_ROW * rows.getRowCount())) {
+                return null;
+            }
+        }
+        return BitmapKeyIndex.tryIndexMultiples(
+                readKeys(keyColumn, rows, checkpoint), range.getMinimum(), ExactDivisor.of(step), (int) (span / step));
+    }
+
+    private static KeyIndex indexByBitmap(BitmapKeyIndex bitmap) {
         return new KeyIndex(bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, bitmap, 0);
     }
 
     static BitmapKeyIndex createBitmap(int keyColumn, int shift, BuildRows rows, Runnable checkpoint) {
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
+        return new BitmapKeyIndex(
+                readKeys(keyColumn, rows, checkpoint), 0, range.getMinimum(), range.getMaximum(), shift);
+    }
+
+    private static BatchReader readKeys(int keyColumn, BuildRows rows, Runnable checkpoint) {
         Iterator<Batch> batches = rows.selectColumns(keyColumn).iterator();
-        BatchReader reader = () -> {
+        return () -> {
             checkpoint.run();
             return batches.hasNext() ? batches.next() : null;
         };
-        return new BitmapKeyIndex(reader, 0, range.getMinimum(), range.getMaximum(), shift);
     }
 
     private static KeyIndex indexByKeyTable(

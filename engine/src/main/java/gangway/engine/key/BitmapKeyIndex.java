@@ -4,19 +4,21 @@ import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
+import gangway.columnar.ExactDivisor;
 import gangway.columnar.IntegerKeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.context.BatchReader;
 import gangway.engine.vector.Prefetcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers integer keys by their rank in a bitmap of their range. A lookup is one load and a population count, with no
  * collision and no branch, and keys that are close in value are close in memory. Immutable.
  *
  * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words. With a
- * shift, the keys that differ only in that many low bits share a bit and an id.
+ * shift, the keys that differ only in that many low bits share a bit and an id. With a step, a bit stands for one multiple of it.
  */
 public final class BitmapKeyIndex {
     /** At this density the bitmap takes 64 bytes per key, about twice as much as a hash table. */
@@ -26,6 +28,7 @@ public final class BitmapKeyIndex {
 
     private final long minimum;
     private final int shift;
+    private final @Nullable ExactDivisor step;
     /** An offset above that of every key, to which values outside the range are clamped. */
     private final long absentOffset;
 
@@ -40,12 +43,44 @@ public final class BitmapKeyIndex {
     public BitmapKeyIndex(BatchReader rows, int keyColumn, long minimum, long maximum, int shift) {
         this.minimum = minimum >> shift << shift;
         this.shift = shift;
+        step = null;
         absentOffset = ((maximum - this.minimum) >>> shift) + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
         for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
             setBits(words, this.minimum, shift, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
         }
         keyCount = storeRanks(words);
+    }
+
+    private BitmapKeyIndex(long minimum, ExactDivisor step, long absentOffset, long[] words) {
+        this.minimum = minimum;
+        shift = 0;
+        this.step = step;
+        this.absentOffset = absentOffset;
+        this.words = words;
+        keyCount = storeRanks(words);
+    }
+
+    /**
+     * Indexes the first column of {@code rows}, or returns null unless each key is {@code minimum} plus a multiple of {@code step}.
+     * No key may exceed {@code maxQuotient} steps, and that many steps must fit in a long.
+     */
+    public static @Nullable BitmapKeyIndex tryIndexMultiples(
+            BatchReader rows, long minimum, ExactDivisor step, int maxQuotient) {
+        int absentOffset = maxQuotient + 1;
+        long[] words = new long[absentOffset / Integer.SIZE + 1];
+        int[] offsets = new int[Batch.MAX_ROW_COUNT];
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            step.divideDistances(
+                    ((LongVector) batch.getColumn(0)).values(), batch.rowCount(), minimum, absentOffset, offsets);
+            if (ReductionLoops.findBounds(offsets, batch.rowCount()).maximum() == absentOffset) {
+                return null;
+            }
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                words[offsets[rowIndex] >>> 5] |= 1L << (offsets[rowIndex] & 31);
+            }
+        }
+        return new BitmapKeyIndex(minimum, step, absentOffset, words);
     }
 
     /** {@code span} is the unsigned difference between the bounds of the keys. */
@@ -64,15 +99,15 @@ public final class BitmapKeyIndex {
     public IntegerKeyFilter createFilter() {
         int[] bitmap = new int[IntMath.ceilingPowerOfTwo(words.length)];
         Codes.narrowCodes(words, words.length, bitmap);
-        return new IntegerKeyFilter(minimum, shift, bitmap);
+        return new IntegerKeyFilter(minimum, shift, step, bitmap);
     }
 
-    /** Writes the {@code count} keys from {@code startId} to {@code keys}. Requires a shift of 0. */
+    /** Writes the {@code count} keys from {@code startId} to {@code keys}. Requires a shift of 0, and no step. */
     public void listKeys(int startId, int count, long[] keys) {
         int wordIndex = 0;
-        for (int step = Integer.highestOneBit(words.length); step > 0; step >>>= 1) {
-            if (wordIndex + step < words.length && (words[wordIndex + step] >>> Integer.SIZE) <= startId) {
-                wordIndex += step;
+        for (int stride = Integer.highestOneBit(words.length); stride > 0; stride >>>= 1) {
+            if (wordIndex + stride < words.length && (words[wordIndex + stride] >>> Integer.SIZE) <= startId) {
+                wordIndex += stride;
             }
         }
         for (int index = (int) (words[wordIndex] >>> Integer.SIZE) - startId; index < count; wordIndex++) {
@@ -98,7 +133,12 @@ public final class BitmapKeyIndex {
         @Override
         public void findKeys(Vector[] keys, int rowCount, int[] ids) {
             bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
-            computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, shift, absentOffset, ids);
+            long[] values = ((LongVector) keys[0]).values();
+            if (step == null) {
+                computeOffsets(values, rowCount, minimum, shift, absentOffset, ids);
+            } else {
+                step.divideDistances(values, rowCount, minimum, absentOffset, ids);
+            }
             if (rowCount > 0 && Prefetcher.exceedsCache(getRetainedBytes())) {
                 ReductionLoops.Bounds offsets = prefetcher.estimateBounds(ids, rowCount, (int) absentOffset);
                 prefetcher.prefetchRange(words, offsets.minimum() >>> 5, offsets.maximum() >>> 5, rowCount);
