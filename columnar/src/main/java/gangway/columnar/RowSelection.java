@@ -100,6 +100,10 @@ public final class RowSelection {
         }
     }
 
+    public void markFlags(boolean[] batchFlags, boolean expected) {
+        BitmapLoops.markFlags(batchFlags, batchRowCount, expected, marks);
+    }
+
     public void retainMarked() {
         int retainedCount = 0;
         for (int wordIndex = 0; wordIndex < getWordCount(); wordIndex++) {
@@ -125,7 +129,7 @@ public final class RowSelection {
 
     /** Retains the rows whose element of {@code batchFlags} equals {@code expected}. */
     public void retainFlags(boolean[] batchFlags, boolean expected) {
-        BitmapLoops.markFlags(batchFlags, batchRowCount, expected, marks);
+        markFlags(batchFlags, expected);
         retainMarked();
     }
 

@@ -344,8 +344,13 @@ public final class VectorBuilder {
         int sourceStart = sourceOffsets[startIndex];
         int length = sourceOffsets[startIndex + count] - sourceStart;
         int start = offsets[rowCount];
-        reserveBytes(Math.addExact(start, length));
-        System.arraycopy(source.bytes(), sourceStart, bytes, start, length);
+        if (bytes.length == 0) {
+            // Unlike a new array, a copy is not cleared first.
+            bytes = Arrays.copyOfRange(source.bytes(), sourceStart, sourceStart + length);
+        } else {
+            reserveBytes(Math.addExact(start, length));
+            System.arraycopy(source.bytes(), sourceStart, bytes, start, length);
+        }
         for (int index = 1; index <= count; index++) {
             offsets[rowCount + index] = sourceOffsets[startIndex + index] - sourceStart + start;
         }

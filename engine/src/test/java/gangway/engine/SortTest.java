@@ -6,6 +6,7 @@ import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -99,6 +100,36 @@ class SortTest {
         TestRows.assertSameRows(
                 host.runPlan(new PlanNode.Sort(input, keys)),
                 rows.stream().sorted(TestRows.createComparator(keys)).toList());
+    }
+
+    /** The limit is large enough that the first key alone cuts the rows, unless it has many ties or NULLs. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void cutsRowsByTheirFirstKey(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        int distinctCount = TestRows.drawElement(random, List.of(3, 40, 1_000_000));
+        int nullPercent = TestRows.drawElement(random, List.of(0, 2, 97));
+        boolean isNumeric = random.nextBoolean();
+        List<List<Object>> rows = TestRows.createRows(20_000, index -> {
+            long value = random.nextInt(distinctCount) - distinctCount / 2;
+            BigDecimal number = index == 15_000 ? BigDecimal.TEN.pow(25).setScale(2) : BigDecimal.valueOf(value, 2);
+            return TestRows.createRow(
+                    random.nextInt(100) < nullPercent ? null : isNumeric ? number : (Object) value, index);
+        });
+        List<SortKey> keys = List.of(
+                new SortKey(0, random.nextBoolean(), random.nextBoolean()),
+                new SortKey(1, random.nextBoolean(), false));
+        int rowLimit = 1024 + random.nextInt(2000);
+        TestHost host = new TestHost(TestRows.drawElement(random, List.of(TestHost.Mode.values())));
+        PlanNode input =
+                host.addTable(List.of(isNumeric ? DataType.ofNumeric(30, 2) : DataType.BIGINT, DataType.BIGINT), rows);
+
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.TopN(input, keys, rowLimit)),
+                rows.stream()
+                        .sorted(TestRows.createComparator(keys))
+                        .limit(rowLimit)
+                        .toList());
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.RowSelection;
+import gangway.columnar.SortBound;
 import gangway.columnar.Vector;
 import gangway.storage.TableScan.Morsel;
 import gangway.storage.TableScan.PendingRowGroup;
@@ -28,6 +29,7 @@ public final class ScanCursor {
     private final TableScan scan;
     private final ColumnReader[] readers;
     private final RowGroupFilter filter;
+    private final @Nullable SortBoundFilter sortFilter;
 
     /** Tends to the order of increasing pass rate. */
     private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
@@ -50,7 +52,12 @@ public final class ScanCursor {
     private int maxBatchRowCount;
     private long scannedRowCount;
 
-    ScanCursor(TableScan scan, List<StoredColumn> columns, List<PreparedFilter> filters) {
+    ScanCursor(
+            TableScan scan,
+            List<StoredColumn> columns,
+            List<PreparedFilter> filters,
+            @Nullable SortBound sortBound,
+            int sortColumnIndex) {
         this.scan = scan;
         smallBatches = new SmallBatches(Lists.transform(columns, StoredColumn::type));
         readers = new ColumnReader[columns.size()];
@@ -67,6 +74,7 @@ public final class ScanCursor {
             evaluators.add(new FilterEvaluator(prepared, reader));
         }
         filter = new RowGroupFilter(evaluators);
+        sortFilter = sortBound == null ? null : new SortBoundFilter(sortBound, readers[sortColumnIndex]);
     }
 
     /** Permits the cursor to drop the rows whose integer at {@code columnIndex} of the scan is not among {@code keys}. */
@@ -171,13 +179,16 @@ public final class ScanCursor {
                 return false;
             }
         }
-        return scan.isWithinSortBound(rowGroup, blockIndex);
+        return sortFilter == null || sortFilter.mayMatchBlock(rowGroup, blockIndex);
     }
 
     private void selectRows(PendingRowGroup current, RowRange range) {
         scannedRowCount += range.rowCount();
         selection.selectAll(range.rowCount());
         filter.filterRows(range, /* readsPayloads= */ false, selection);
+        if (sortFilter != null) {
+            sortFilter.filterRows(range, selection);
+        }
         applyKeyFilters(range);
         filter.filterRows(range, /* readsPayloads= */ true, selection);
         RoaringBitmap deletedRows = current.deletedRows;

@@ -52,7 +52,7 @@ public final class TableScan {
     private final Queue<PendingRowGroup> startedRowGroups = new ArrayDeque<>();
     private int roundIndex;
     private @Nullable SortBound sortBound;
-    private int sortColumnId;
+    private int sortColumnIndex;
     private boolean isReversed;
 
     TableScan(
@@ -68,27 +68,15 @@ public final class TableScan {
 
     /** Returns a cursor for one thread. */
     public ScanCursor openCursor() {
-        return new ScanCursor(this, columns, filters);
+        return new ScanCursor(this, columns, filters, sortBound, sortColumnIndex);
     }
 
-    /** Permits the cursors, of which none is open yet, to skip blocks by the integer at {@code columnIndex} of the scan. */
+    /** Permits the cursors, of which none is open yet, to skip rows by the integer at {@code columnIndex} of the scan. */
     public void setSortBound(int columnIndex, SortBound bound) {
         sortBound = bound;
-        sortColumnId = columns.get(columnIndex).columnId();
+        sortColumnIndex = columnIndex;
         // Times and ids tend to grow in write order, so the greatest are found first from the end.
         isReversed = bound.isDescending();
-    }
-
-    boolean isWithinSortBound(RowGroup rowGroup, int blockIndex) {
-        if (sortBound == null) {
-            return true;
-        }
-        Chunk chunk = rowGroup.findChunk(sortColumnId);
-        if (chunk == null || chunk.encoding() != Chunk.Encoding.INTEGER) {
-            return true;
-        }
-        IntegerBlock block = chunk.blocks().get(blockIndex);
-        return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
     }
 
     /** Returns a row group that may have morsels left, or null at the end of the scan. */

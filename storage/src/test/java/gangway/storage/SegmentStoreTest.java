@@ -340,7 +340,7 @@ class SegmentStoreTest {
         writeSegment(
                 1, List.of(KEY), Arrays.stream(ids).mapToObj(List::<Object>of).toList());
         long[] keys = {ids[2100], ids[2107], ids[11_000]};
-        IntegerKeyFilter filter = new IntegerKeyFilter(keys[0] >> 30 << 30, 30, new int[1024]);
+        IntegerKeyFilter filter = new IntegerKeyFilter(keys[0] >> 30 << 30, 30, null, new int[1024]);
         filter.addKeys(keys, keys.length);
         ScanCursor cursor = openCursor(List.of(KEY), List.of(), 1);
         cursor.addKeyFilter(0, filter);
@@ -368,7 +368,7 @@ class SegmentStoreTest {
 
     @ParameterizedTest
     @CsvSource({"false, false, 4", "false, true, 5", "true, false, 5", "true, true, 6"})
-    void skipsBlocksBeyondTheSortBound(boolean isDescending, boolean isNullsFirst, long expectedBlockCount)
+    void skipsBlocksAndRowsBeyondTheSortBound(boolean isDescending, boolean isNullsFirst, long expectedBlockCount)
             throws IOException {
         long blockSize = RowGroup.BLOCK_ROW_COUNT;
         List<List<Object>> rows = LongStream.range(0, 8 * blockSize)
@@ -381,9 +381,18 @@ class SegmentStoreTest {
         TableScan scan = openScan(List.of(KEY), List.of(), 1);
         scan.setSortBound(0, bound);
 
-        List<List<Object>> scannedRows = readRows(scan.openCursor(), List.of(KEY));
+        ScanCursor cursor = scan.openCursor();
 
-        assertThat(scannedRows).hasSize((int) (expectedBlockCount * blockSize)).contains(List.of(3 * blockSize));
+        List<List<Object>> scannedRows = readRows(cursor, List.of(KEY));
+
+        assertThat(cursor.getScannedRowCount()).isEqualTo(expectedBlockCount * blockSize);
+        assertThat(scannedRows)
+                .containsAll(rows.stream()
+                        .filter(row -> row.getFirst() instanceof Long value
+                                ? (isDescending ? value >= 4 * blockSize - 1 : value <= 3 * blockSize)
+                                : isNullsFirst)
+                        .toList())
+                .doesNotContain(List.of(3 * blockSize + 1));
         assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 7 * blockSize : 0L);
     }
 

@@ -2,6 +2,7 @@ package gangway.engine.sort;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.RowSelection;
 import gangway.engine.context.BatchReader;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,25 @@ public final class ExternalSorter {
         memory.absorbReservation(other.memory);
         rows.absorbRows(other.rows);
         reserveBuffer(driver);
+    }
+
+    /** Returns all rows, unsorted, or null if some are in runs. */
+    @Nullable
+    List<Batch> listUnsortedRows() {
+        return runs.isEmpty() ? rows.listBatches() : null;
+    }
+
+    /** Keeps the rows that {@code selector} chooses from each batch, and returns their count. Requires that none is in a run. */
+    long retainRows(Function<Batch, RowSelection> selector, Driver driver) {
+        Queue<Batch> batches = new ArrayDeque<>(rows.removeBatches());
+        for (Batch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            RowSelection selection = selector.apply(batch);
+            rows.appendRows(batch, selection.isWholeBatch() ? null : selection.getRows(), 0, selection.getCount());
+            driver.checkpoint();
+        }
+        long rowCount = rows.getRowCount();
+        reserveBuffer(driver);
+        return rowCount;
     }
 
     /** Removes and returns all rows, unsorted, or returns null if some are in runs. The memory to sort them stays reserved. */

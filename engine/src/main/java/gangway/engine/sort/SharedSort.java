@@ -4,8 +4,8 @@ import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.SortBound;
-import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
 import gangway.engine.pipeline.Driver;
@@ -14,8 +14,9 @@ import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
 import gangway.engine.vector.BatchGatherer;
-import gangway.engine.vector.Selections;
+import gangway.engine.vector.Columns;
 import gangway.plan.node.SortKey;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Collects and sorts rows with all drivers, and emits them in order from one. Thread-safe.
  *
  * <p>With a row limit, each driver repeatedly cuts its rows down to the limit, and from then on drops the input that
- * sorts after the last row that it kept.
+ * sorts after the last row that it kept. If the first key is an integer, that alone decides for all rows but ties, so the
+ * cut needs no sort of the rows. The drivers and the scan share the resulting {@link SortBound}.
  */
 public final class SharedSort {
     public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -49,7 +51,7 @@ public final class SharedSort {
         this.rowLimit = rowLimit;
         bound = rowLimit != NO_LIMIT
                         && !keys.isEmpty()
-                        && types.get(keys.getFirst().column()).getRepresentation() == TypeKind.Representation.LONG
+                        && SortBound.isSuitable(types.get(keys.getFirst().column()))
                 ? new SortBound(keys.getFirst().isDescending(), keys.getFirst().isNullsFirst())
                 : null;
     }
@@ -114,9 +116,31 @@ public final class SharedSort {
     }
 
     private void tightenBound(Vector firstKey, int rowIndex) {
-        if (bound != null && !firstKey.isNull(rowIndex)) {
-            bound.tightenTo(((LongVector) firstKey).values()[rowIndex]);
+        if (bound != null && firstKey instanceof LongVector integers && !firstKey.isNull(rowIndex)) {
+            bound.tightenTo(integers.values()[rowIndex]);
         }
+    }
+
+    /** Tightens {@code firstKeyBound} to the first key of the row at the limit among {@code batches}, unless that is NULL or no long. */
+    private boolean tryTightenBound(SortBound firstKeyBound, List<Batch> batches) {
+        long[] values = new long[Columns.countRows(batches)];
+        int valueCount = 0;
+        for (Batch batch : batches) {
+            if (!(batch.getColumn(keys.getFirst().column()) instanceof LongVector firstKey)) {
+                return false;
+            }
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                values[valueCount] = firstKey.values()[rowIndex];
+                valueCount += firstKey.isNull(rowIndex) ? 0 : 1;
+            }
+        }
+        long rank = rowLimit - 1 - (firstKeyBound.isNullsFirst() ? values.length - valueCount : 0);
+        if (rank < 0 || rank >= valueCount) {
+            return false;
+        }
+        Arrays.sort(values, 0, valueCount);
+        firstKeyBound.tightenTo(values[(int) (firstKeyBound.isDescending() ? valueCount - 1 - rank : rank)]);
+        return true;
     }
 
     private final class Collector implements Operator {
@@ -127,6 +151,7 @@ public final class SharedSort {
         private long rowCount;
 
         private @Nullable ThresholdFilter filter;
+        private final RowSelection boundedRows = new RowSelection();
         private int[] selection = {};
 
         Collector(Driver driver) {
@@ -136,13 +161,16 @@ public final class SharedSort {
 
         @Override
         public void processBatch(Batch batch) {
-            if (filter == null && batch.rowCount() / 2 <= rowLimit) {
-                addRows(batch, null, batch.rowCount());
+            if (selectBoundedRows(batch).getCount() == 0) {
+                return;
+            }
+            if (filter == null && boundedRows.getCount() / 2 <= rowLimit) {
+                addRows(batch, boundedRows.isWholeBatch() ? null : boundedRows.getRows(), boundedRows.getCount());
             } else {
                 selection = Buffers.ensureCapacity(selection, batch.rowCount());
                 addRows(batch, selection, selectCandidates(batch));
             }
-            if (rowCount >= MIN_TRUNCATED_ROW_COUNT && rowCount / 2 > rowLimit) {
+            if (rowCount >= MIN_TRUNCATED_ROW_COUNT && rowCount / 2 > rowLimit && !tryTruncateByBound()) {
                 truncateRows();
             }
         }
@@ -159,9 +187,9 @@ public final class SharedSort {
 
         /** Writes the rows that may be among the first to {@link #selection}, and returns their count. */
         private int selectCandidates(Batch batch) {
-            int count = batch.rowCount();
+            int count = boundedRows.getCount();
             if (filter == null) {
-                System.arraycopy(Selections.getIdentity(), 0, selection, 0, count);
+                System.arraycopy(boundedRows.getRows(), 0, selection, 0, count);
             } else {
                 count = filter.selectRows(batch, selection);
             }
@@ -177,6 +205,25 @@ public final class SharedSort {
         private void addRows(Batch batch, int @Nullable [] rows, int count) {
             sorter.addRows(batch, rows, count, driver);
             rowCount += count;
+        }
+
+        private RowSelection selectBoundedRows(Batch batch) {
+            boundedRows.selectAll(batch.rowCount());
+            if (bound != null && batch.getColumn(keys.getFirst().column()) instanceof LongVector firstKey) {
+                bound.retainRows(firstKey, boundedRows);
+            }
+            return boundedRows;
+        }
+
+        /** Drops rows by their first key alone, and returns whether few enough remain. */
+        private boolean tryTruncateByBound() {
+            List<Batch> batches = rowLimit < MIN_TRUNCATED_ROW_COUNT ? null : sorter.listUnsortedRows();
+            if (bound == null || batches == null || !tryTightenBound(bound, batches)) {
+                return false;
+            }
+            filter = null; // Its threshold may now be beyond the bound.
+            rowCount = sorter.retainRows(this::selectBoundedRows, driver);
+            return rowCount - rowLimit <= rowLimit / 2;
         }
 
         private void truncateRows() {
