@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 
@@ -14,13 +15,10 @@ final class CountAccumulator implements MergeableAccumulator {
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
-        long[] counts = states.getValues();
         if (states.getGroupCount() == 1) {
-            counts[0] += rowCount;
-            return;
-        }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            counts[groups[rowIndex]]++;
+            states.getValues()[0] += rowCount;
+        } else {
+            states.addValues(groups, ConstantVectors.ONES.values(), rowCount);
         }
     }
 

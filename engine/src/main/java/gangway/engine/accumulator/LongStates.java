@@ -6,9 +6,17 @@ import java.util.Arrays;
 
 /** One long for each group. */
 final class LongStates {
+    private static final int STRIPE_COUNT = 4;
+    private static final int MAX_STRIPED_GROUP_COUNT = 128;
+    private static final int MIN_ROWS_PER_STRIPED_GROUP = 8;
+
     private final long initialValue;
     private long[] values = {};
     private long[] slice = {};
+
+    /** All zero between calls. */
+    private long[] stripes = {};
+
     private int groupCount;
 
     LongStates(long initialValue) {
@@ -51,9 +59,44 @@ final class LongStates {
 
     /** Adds each addend to the state of its group, without an overflow check. */
     void addValues(int[] groups, long[] addends, int rowCount) {
-        long[] sums = values;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (groupCount <= Math.min(MAX_STRIPED_GROUP_COUNT, rowCount / MIN_ROWS_PER_STRIPED_GROUP)) {
+            addInStripes(groups, addends, rowCount);
+        } else {
+            addInterleaved(values, groups, addends, rowCount);
+        }
+    }
+
+    /** An addition waits for the previous one to the same element, so adjacent rows add to different copies of a group's sum. */
+    private void addInStripes(int[] groups, long[] addends, int rowCount) {
+        stripes = Buffers.ensureCapacity(stripes, STRIPE_COUNT * groupCount);
+        long[] partialSums = stripes;
+        int rowIndex = 0;
+        for (; rowIndex <= rowCount - STRIPE_COUNT; rowIndex += STRIPE_COUNT) {
+            partialSums[STRIPE_COUNT * groups[rowIndex]] += addends[rowIndex];
+            partialSums[STRIPE_COUNT * groups[rowIndex + 1] + 1] += addends[rowIndex + 1];
+            partialSums[STRIPE_COUNT * groups[rowIndex + 2] + 2] += addends[rowIndex + 2];
+            partialSums[STRIPE_COUNT * groups[rowIndex + 3] + 3] += addends[rowIndex + 3];
+        }
+        for (; rowIndex < rowCount; rowIndex++) {
+            values[groups[rowIndex]] += addends[rowIndex];
+        }
+        for (int group = 0; group < groupCount; group++) {
+            int first = STRIPE_COUNT * group;
+            values[group] +=
+                    partialSums[first] + partialSums[first + 1] + partialSums[first + 2] + partialSums[first + 3];
+        }
+        Arrays.fill(partialSums, 0, STRIPE_COUNT * groupCount, 0);
+    }
+
+    /** Takes the rows from both halves of the batch in turn, so that the additions of two runs of a group overlap. */
+    private static void addInterleaved(long[] sums, int[] groups, long[] addends, int rowCount) {
+        int half = rowCount / 2;
+        for (int rowIndex = 0; rowIndex < half; rowIndex++) {
             sums[groups[rowIndex]] += addends[rowIndex];
+            sums[groups[half + rowIndex]] += addends[half + rowIndex];
+        }
+        if (rowCount % 2 != 0) {
+            sums[groups[rowCount - 1]] += addends[rowCount - 1];
         }
     }
 
@@ -70,6 +113,6 @@ final class LongStates {
     }
 
     long getRetainedBytes() {
-        return (long) Long.BYTES * values.length;
+        return (long) Long.BYTES * (values.length + (long) stripes.length);
     }
 }
