@@ -14,6 +14,7 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.ConstantFolder;
+import gangway.expression.function.SpecialForms;
 import gangway.expression.value.DateTimes;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins whose residual bounds a difference or a ratio of two columns. */
 class BandJoinTest {
@@ -70,6 +72,67 @@ class BandJoinTest {
         }
 
         JoinTest.assertSameRowsAsWithoutSearch(host, join, Expressions.combineConjuncts(conjuncts));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void givesTheSameRowsIfTheConditionDividesByAColumn(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        DataType probeType = TestRows.drawElement(random, NUMBER_TYPES);
+        DataType buildType = random.nextBoolean() ? probeType : TestRows.drawElement(random, NUMBER_TYPES);
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode.Join join = JoinTest.createJoin(
+                TestRows.drawElement(random, List.of(JoinType.INNER, JoinType.FULL, JoinType.ANTI)),
+                addTable(host, random, probeType, 20, false),
+                addTable(host, random, buildType, 120, false),
+                List.of(),
+                false);
+        List<Expression> columns = List.of(new ColumnReference(1, probeType), new ColumnReference(3, buildType));
+        columns = random.nextBoolean() ? columns : columns.reversed();
+        Expression divisor = SpecialForms.createNullIf(
+                random.nextInt(3) == 0 ? resolveFunction("abs", columns.subList(0, 1)) : columns.getFirst(),
+                createInteger(0));
+        Expression difference = resolveOperator("-", columns.getFirst(), columns.getLast());
+        Expression ratio = resolveOperator("/", columns.getLast(), divisor);
+        Expression quotient = switch (random.nextInt(5)) {
+            case 0 -> ratio;
+            case 1 -> resolveFunction("abs", List.of(resolveOperator("-", ratio, createInteger(1))));
+            case 2 -> resolveOperator("/", resolveFunction("abs", List.of(difference)), divisor);
+            case 3 -> resolveFunction("abs", List.of(resolveOperator("/", difference, divisor)));
+            default -> resolveOperator("*", createInteger(-2), resolveOperator("/", difference, divisor));
+        };
+        Expression conjunct =
+                compare(random, quotient, Constant.ofNumeric(BigDecimal.valueOf(random.nextInt(-8, 9) * 25L, 2)));
+
+        JoinTest.assertSameRowsAsWithoutSearch(
+                host, join, ConstantFolder.foldConstants(conjunct, List.of(), () -> SessionValues.DEFAULT));
+    }
+
+    /** The first conjunct divides by zero for each pair at a distance of 50, so the join must not test those. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void testsOnlyThePairsWithARatioInTheBand(int divisorColumn) {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode numbers =
+                host.addTable(List.of(DataType.DOUBLE), TestRows.createRows(100, index -> List.of(101.0 + index)));
+        Expression difference =
+                resolveOperator("-", new ColumnReference(0, DataType.DOUBLE), new ColumnReference(1, DataType.DOUBLE));
+        Expression quotient =
+                resolveOperator("/", createInteger(1), resolveOperator("-", difference, createInteger(50)));
+        Expression ratio = resolveOperator(
+                "/", resolveFunction("abs", List.of(difference)), new ColumnReference(divisorColumn, DataType.DOUBLE));
+        Expression residual = new Expression.And(List.of(
+                resolveOperator("<", quotient, createInteger(0)),
+                resolveOperator("<", ratio, Constant.ofNumeric(new BigDecimal("0.00999")))));
+
+        assertThat(host.runPlan(new PlanNode.Join(
+                        JoinType.INNER,
+                        numbers,
+                        numbers,
+                        List.of(),
+                        ConstantFolder.foldConstants(residual, List.of(), () -> SessionValues.DEFAULT),
+                        List.of(0, 1))))
+                .hasSize(298);
     }
 
     /** The first conjunct divides by zero for each pair at a distance of 50, so the join must not test those. */

@@ -1,10 +1,12 @@
 package gangway.engine.join;
 
+import com.google.common.collect.ImmutableSet;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Case;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * An expression's value as a constant plus multiples of variables, with bounds on all rounding errors. It holds wherever the expression
  * does not fail and all values are finite. A date counts in days, and a timestamp or interval in microseconds.
  *
- * @param factors by variable: a column, for the long or double that its vector holds, or a call of {@code abs}, for its value
+ * @param factors by variable: a column, for the long or double that its vector holds, or a call of {@code abs} or a quotient, for its value
  */
 record LinearForm(Map<Expression, Factor> factors, Factor constant) {
     /** Exceeds the relative error of one operation on doubles and of a numeric division, together with that of this analysis. */
@@ -30,6 +32,9 @@ record LinearForm(Map<Expression, Factor> factors, Factor constant) {
 
     /** Keeps all products far from overflow and underflow. */
     private static final double MAX_MAGNITUDE = 1e60;
+
+    /** The functions that return a positive first argument, or NULL. */
+    private static final ImmutableSet<String> POSITIVE_IDENTITIES = ImmutableSet.of("abs", "@", "nullif");
 
     /** A number that is at most {@code error} away from {@code value}. */
     record Factor(double value, double error) {
@@ -43,8 +48,13 @@ record LinearForm(Map<Expression, Factor> factors, Factor constant) {
             return fromRounded(value + other.value, error + other.error);
         }
 
+        Factor multiply(Factor other) {
+            return fromRounded(
+                    value * other.value, error * (Math.abs(other.value) + other.error) + Math.abs(value) * other.error);
+        }
+
         Factor multiply(double multiplier) {
-            return fromRounded(value * multiplier, error * Math.abs(multiplier));
+            return multiply(new Factor(multiplier, 0));
         }
     }
 
@@ -145,8 +155,11 @@ record LinearForm(Map<Expression, Factor> factors, Factor constant) {
                 yield isNumber ? fromProduct(ordered.getFirst(), convertConstant(ordered.getLast())) : null;
             }
             case "/" -> {
-                LinearForm quotient =
-                        isNumber ? fromProduct(arguments.getFirst(), 1 / convertConstant(arguments.getLast())) : null;
+                LinearForm quotient = !isNumber
+                        ? null
+                        : arguments.getLast() instanceof Constant
+                                ? fromProduct(arguments.getFirst(), 1 / convertConstant(arguments.getLast()))
+                                : ofVariable(call, 1);
                 yield quotient != null && Integers.isInteger(call.type().kind())
                         ? quotient.addToConstant(new Factor(0, 1))
                         : quotient;
@@ -194,6 +207,55 @@ record LinearForm(Map<Expression, Factor> factors, Factor constant) {
     }
 
     LinearForm multiply(double multiplier) {
+        return multiply(new Factor(multiplier, 0));
+    }
+
+    /**
+     * Returns a form that has the sign of this one, whose only variable is {@code quotient}, wherever {@code divisor} is positive.
+     * Returns null if the dividend is not linear.
+     */
+    @Nullable
+    LinearForm multiplyByDivisor(Call quotient, LinearForm divisor) {
+        LinearForm dividend = fromExpression(quotient.arguments().getFirst());
+        return dividend == null
+                ? null
+                : dividend.multiply(factors.getOrDefault(quotient, Factor.ZERO))
+                        .add(divisor.multiply(constant.add(new Factor(0, 1 / MAX_MAGNITUDE))));
+    }
+
+    /** Returns the form of {@code divisor} for the rows in which its one column is positive, or null unless it is then positive too. */
+    static @Nullable LinearForm fromDivisor(Expression divisor) {
+        return switch (divisor) {
+            case Call call
+            when POSITIVE_IDENTITIES.contains(call.getName()) ->
+                fromDivisor(call.arguments().getFirst());
+            case Case choice
+            when choice.branches().stream()
+                    .allMatch(
+                            branch -> branch.result() instanceof Constant(Object value, DataType _) && value == null) ->
+                fromDivisor(choice.otherwise());
+            case Cast(Expression operand, DataType type, boolean _)
+            when type.kind() == TypeKind.DOUBLE
+                    || (type.equals(DataType.NUMERIC) && operand.type().kind() != TypeKind.DOUBLE) -> {
+                LinearForm form = fromDivisor(operand);
+                yield form == null ? null : form.multiply(1);
+            }
+            default -> {
+                LinearForm form = fromExpression(divisor);
+                yield form != null
+                                && isNumber(divisor.type())
+                                && form.constant.equals(Factor.ZERO)
+                                && form.factors.size() == 1
+                                && form.factors.entrySet().stream()
+                                        .allMatch(term -> term.getKey() instanceof ColumnReference
+                                                && term.getValue().value > term.getValue().error)
+                        ? form
+                        : null;
+            }
+        };
+    }
+
+    private LinearForm multiply(Factor multiplier) {
         Map<Expression, Factor> products = new HashMap<>(factors);
         products.replaceAll((_, factor) -> factor.multiply(multiplier));
         return new LinearForm(products, constant.multiply(multiplier));

@@ -2,14 +2,12 @@ package gangway.engine.join;
 
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
-import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.sort.KeyImages;
 import gangway.engine.sort.RadixSorter;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
-import gangway.expression.value.DateTimes;
 import gangway.plan.node.JoinInequality;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -219,25 +217,12 @@ final class RangeIndex {
             Vector column = reader.getColumn(inequality.buildColumn);
             computeImages(inequality, column, count, Long.MAX_VALUE, inequality.acceptsNull, batchImages);
             if (inequality.linearBound != null) {
-                acceptInfiniteValues(column, count, batchImages);
+                inequality.linearBound.acceptUnboundedValues(column, count, batchImages);
             }
             System.arraycopy(batchImages, 0, images, start, count);
             checkpoint.run();
         }
         return images;
-    }
-
-    /** Linear bounds hold only for finite values, so the others match every probe row. */
-    private static void acceptInfiniteValues(Vector column, int count, long[] images) {
-        if (column instanceof DoubleVector doubles) {
-            for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-                images[rowIndex] = Double.isFinite(doubles.values()[rowIndex]) ? images[rowIndex] : Long.MAX_VALUE;
-            }
-        } else if (column instanceof LongVector longs) {
-            for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-                images[rowIndex] = DateTimes.isInfinite(longs.values()[rowIndex]) ? Long.MAX_VALUE : images[rowIndex];
-            }
-        }
     }
 
     private static void computeProbeImages(Inequality inequality, Batch probe, long[] images) {

@@ -2,7 +2,6 @@ package gangway.expression.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.Checkpoints;
@@ -129,10 +128,9 @@ final class NodeCompiler {
             return new MemoizingNode(
                     compileValue(key), key.type(), function, compileFunction(function, isNullFalse, context), context);
         }
-        RoundedProduct product = optimization == Optimization.NONE ? null : RoundedProduct.findIn(expression);
+        EstimatedProducts product = optimization == Optimization.NONE ? null : EstimatedProducts.findIn(expression);
         if (product != null) {
-            return new RoundedProductNode(
-                    product, compileValues(Lists.transform(product.factors(), RoundedProduct.Factor::value)), context);
+            return new EstimatedProductsNode(product, compileValues(product.listFactors()), context);
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) -> (batch, _) -> batch.getColumn(index);

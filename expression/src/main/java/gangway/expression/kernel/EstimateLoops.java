@@ -4,10 +4,11 @@ import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.expression.ComparisonOperator;
 import java.math.RoundingMode;
 import java.util.Arrays;
 
-/** Estimates products of numerics in floating point and rounds them. Each loop is short, so that the JIT compiler vectorizes it. */
+/** Estimates products of numerics in floating point and rounds or compares them. Each loop is short, so that the JIT compiler vectorizes it. */
 public final class EstimateLoops {
     private EstimateLoops() {}
 
@@ -65,6 +66,29 @@ public final class EstimateLoops {
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             estimates[rowIndex] = computeMargin(estimates[rowIndex], relativeError);
+        }
+    }
+
+    /**
+     * Writes the result of {@code left operator right}, for unequal operands. {@code left} is replaced by a margin, which is positive
+     * if all values within {@code relativeError} of the estimates have the same order.
+     */
+    public static void compareEstimates(
+            double[] left,
+            double[] right,
+            ComparisonOperator operator,
+            double relativeError,
+            int rowCount,
+            long[] results) {
+        long ifGreater = operator.acceptsOrder(1) ? 1 : 0;
+        long changeIfLess = (operator.acceptsOrder(-1) ? 1 : 0) ^ ifGreater;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] =
+                    ifGreater ^ (changeIfLess & (Double.doubleToRawLongBits(left[rowIndex] - right[rowIndex]) >>> 63));
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            left[rowIndex] = Math.abs(left[rowIndex] - right[rowIndex])
+                    - (Math.abs(left[rowIndex]) + Math.abs(right[rowIndex])) * relativeError;
         }
     }
 

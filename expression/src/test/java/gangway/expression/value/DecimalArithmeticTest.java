@@ -8,6 +8,7 @@ import gangway.columnar.Decimal;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
@@ -18,7 +19,9 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.expression.kernel.ArithmeticOperator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares 128-bit arithmetic with {@code BigDecimal}, on random operands near powers of two, powers of ten and ties. */
 class DecimalArithmeticTest {
@@ -99,6 +103,37 @@ class DecimalArithmeticTest {
                     .as("%s", row)
                     .containsExactly(expected, Numerics.applyModifiers(expected, rounded.type()));
         }
+    }
+
+    /** The limit is the quotient itself, or differs from it only in a late digit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"<", "<=", "=", "<>", ">"})
+    void comparesQuotientsExactly(String operator) {
+        List<DataType> types = List.of(
+                DataType.ofNumeric(DataType.UNSPECIFIED, 2),
+                DataType.ofNumeric(DataType.UNSPECIFIED, 1),
+                DataType.NUMERIC);
+        List<List<BigDecimal>> rows = new ArrayList<>();
+        List<List<Object>> expected = new ArrayList<>();
+        for (int index = 0; index < Batch.MAX_ROW_COUNT; index++) {
+            BigDecimal dividend = drawFactor(2, 40);
+            BigDecimal divisor = drawFactor(1, 20);
+            BigDecimal quotient = ArithmeticOperator.DIVIDE.applyToNumerics(dividend, divisor);
+            BigDecimal limit = quotient.round(new MathContext(random.nextInt(10, 22)));
+            rows.add(List.of(dividend, divisor, limit));
+            expected.add(List.of(
+                    ComparisonOperator.findBySymbol(operator).orElseThrow().acceptsOrder(quotient.compareTo(limit))));
+        }
+        Expression comparison = FunctionRegistry.resolveOperator(
+                operator,
+                FunctionRegistry.resolveOperator(
+                        "/", new ColumnReference(0, types.get(0)), new ColumnReference(1, types.get(1))),
+                new ColumnReference(2, types.get(2)));
+
+        Batch results = Evaluator.compileAll(List.of(comparison), () -> SessionValues.DEFAULT)
+                .evaluateAll(Batch.fromRows(types, rows));
+
+        assertThat(results.toRows(List.of(DataType.BOOLEAN))).isEqualTo(expected);
     }
 
     /** Short operands make many results exact ties or whole numbers, and the large ones exceed the digits of a double. */

@@ -3,10 +3,12 @@ package gangway.expression.evaluation;
 import com.google.common.collect.ImmutableMap;
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.expression.value.Numerics;
@@ -16,11 +18,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A rounding to a fixed scale of products and quotients of numerics, such as {@code round(amount * days / 365 * rate, 2)}.
+ * A function of products and quotients of numerics that their estimates in floating point decide for most rows: a rounding to a fixed
+ * scale, such as {@code round(amount * days / 365 * rate, 2)}, or a comparison, such as {@code amount / quantity > 1.5 * price}.
  *
- * @param function the expression, with factor {@code i} as the column at index {@code i}
+ * @param products the factors of the rounded product, or of each operand of the comparison
+ * @param mode null for a comparison
+ * @param function the expression, with the factors of all products as its columns
  */
-record RoundedProduct(List<Factor> factors, RoundingMode mode, Expression function) {
+record EstimatedProducts(
+        List<List<Factor>> products, @Nullable RoundingMode mode, Expression function) {
     /** A double has too few digits to decide most results of a greater scale. */
     private static final int MAX_RESULT_SCALE = 8;
 
@@ -48,24 +54,41 @@ record RoundedProduct(List<Factor> factors, RoundingMode mode, Expression functi
     }
 
     /** Returns null unless {@code expression} has this form and its exact evaluation needs more than 64 bits. */
-    static @Nullable RoundedProduct findIn(Expression expression) {
+    static @Nullable EstimatedProducts findIn(Expression expression) {
         RoundingMode mode = findMode(expression);
-        if (mode == null) {
+        boolean isComparison = expression instanceof Comparison comparison
+                && comparison.operator().isStrict()
+                && comparison.left().type().kind() == TypeKind.NUMERIC
+                && comparison.right().type().kind() == TypeKind.NUMERIC;
+        if (mode == null && !isComparison) {
             return null;
         }
         List<Expression> children = new ArrayList<>(Expressions.getChildren(expression));
-        Expression product = children.getFirst();
-        if (!isProduct(product)
-                || (product.type().hasFixedScale() && product.type().scale() < MIN_ESTIMATED_SCALE)) {
+        List<Expression> operands = children.subList(0, isComparison ? 2 : 1);
+        if (operands.stream().noneMatch(EstimatedProducts::isWideProduct)) {
             return null;
         }
         List<Factor> factors = new ArrayList<>();
-        children.set(0, extractFactors(product, false, factors));
+        List<List<Factor>> products = new ArrayList<>();
+        for (int index = 0; index < operands.size(); index++) {
+            int firstFactor = factors.size();
+            operands.set(index, extractFactors(operands.get(index), false, factors));
+            products.add(List.copyOf(factors.subList(firstFactor, factors.size())));
+        }
         return factors.stream().mapToInt(Factor::getMaxDigitCount).sum() > MAX_DIGIT_COUNT
                         || factors.stream()
                                 .anyMatch(factor -> factor.value.type().scale() > Numerics.MAX_LONG_EXPONENT)
                 ? null
-                : new RoundedProduct(factors, mode, Expressions.withChildren(expression, children));
+                : new EstimatedProducts(products, mode, Expressions.withChildren(expression, children));
+    }
+
+    List<Expression> listFactors() {
+        return products.stream().flatMap(List::stream).map(Factor::value).toList();
+    }
+
+    private static boolean isWideProduct(Expression expression) {
+        return isProduct(expression)
+                && !(expression.type().hasFixedScale() && expression.type().scale() < MIN_ESTIMATED_SCALE);
     }
 
     private static @Nullable RoundingMode findMode(Expression expression) {

@@ -1,39 +1,43 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
-import gangway.expression.evaluation.RoundedProduct.Factor;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.evaluation.EstimatedProducts.Factor;
 import gangway.expression.kernel.EstimateLoops;
 import gangway.expression.kernel.KernelBuffers;
 import gangway.expression.kernel.LongLoops;
 import gangway.expression.value.Numerics;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates a {@link RoundedProduct} in floating point. The rows whose rounding the error of that estimate leaves open are
+ * Evaluates {@link EstimatedProducts} in floating point. The rows whose result the error of that estimate leaves open are
  * evaluated exactly. Those include the rows that divide by zero or overflow, so errors are raised as usual.
  */
-final class RoundedProductNode implements Node {
+final class EstimatedProductsNode implements Node {
     /**
      * A factor adds at most nine roundings of 2^-53, and PostgreSQL's rounding of a quotient to 16 digits less than another.
      * This is twice their sum, because a shifted estimate may be half of the unshifted one.
      */
     private static final double RELATIVE_ERROR_PER_FACTOR = 20 * 0x1p-53;
 
-    private final RoundedProduct product;
+    private final EstimatedProducts product;
     private final Node[] factors;
     private final EvaluationContext context;
     private final KernelBuffers buffers = new KernelBuffers();
+    private final KernelBuffers rightBuffers = new KernelBuffers();
     private final List<Gatherer> gatherers = new ArrayList<>();
     private @Nullable Node exactFunction;
 
-    RoundedProductNode(RoundedProduct product, Node[] factors, EvaluationContext context) {
+    EstimatedProductsNode(EstimatedProducts product, Node[] factors, EvaluationContext context) {
         this.product = product;
         this.factors = factors;
         this.context = context;
@@ -48,32 +52,49 @@ final class RoundedProductNode implements Node {
             vectors[index] = factors[index].evaluate(batch, excluded);
             nulls = buffers.mergeFlags(nulls, vectors[index].nulls(), rowCount);
         }
-        double[] margins = estimateProducts(vectors, rowCount);
         long[] results = buffers.getLongs(rowCount);
-        EstimateLoops.roundEstimates(margins, RELATIVE_ERROR_PER_FACTOR * factors.length, rowCount, results);
-        long maxResult = Numerics.getMaxUnscaledValue(product.function().type());
+        double relativeError = RELATIVE_ERROR_PER_FACTOR * factors.length;
+        RoundingMode mode = product.mode();
+        DataType type = product.function().type();
+        double[] margins = estimateProduct(0, mode == null ? 0 : type.scale(), vectors, rowCount, buffers);
+        if (mode == null) {
+            EstimateLoops.compareEstimates(
+                    margins,
+                    estimateProduct(1, 0, vectors, rowCount, rightBuffers),
+                    ((Comparison) product.function()).operator(),
+                    relativeError,
+                    rowCount,
+                    results);
+        } else {
+            EstimateLoops.shiftForRounding(mode, rowCount, margins);
+            EstimateLoops.roundEstimates(margins, relativeError, rowCount, results);
+        }
+        long maxResult = mode == null ? 1 : Numerics.getMaxUnscaledValue(type);
         return correctRows(vectors, findUncertainRows(margins, excluded, rowCount), results)
                         && LongLoops.areInRange(results, nulls, rowCount, -maxResult, maxResult)
                 ? new LongVector(results, nulls)
                 : getExactFunction().evaluate(new Batch(rowCount, vectors), excluded);
     }
 
-    private double[] estimateProducts(Vector[] vectors, int rowCount) {
-        int exponent = product.function().type().scale();
-        for (int index = 0; index < vectors.length; index++) {
-            Factor factor = product.factors().get(index);
-            if (vectors[index] instanceof LongVector) {
+    /** Returns the estimates of the product at {@code productIndex}, times ten to the power of {@code scale}. */
+    private double[] estimateProduct(
+            int productIndex, int scale, Vector[] vectors, int rowCount, KernelBuffers target) {
+        List<Factor> productFactors = product.products().get(productIndex);
+        int firstVector = productIndex == 0 ? 0 : vectors.length - productFactors.size();
+        int exponent = scale;
+        for (int index = 0; index < productFactors.size(); index++) {
+            Factor factor = productFactors.get(index);
+            if (vectors[firstVector + index] instanceof LongVector) {
                 exponent +=
                         (factor.isDivisor() ? 1 : -1) * factor.value().type().scale();
             }
         }
-        double[] estimates = buffers.getDoubles(rowCount);
+        double[] estimates = target.getDoubles(rowCount);
         Arrays.fill(estimates, 0, rowCount, Math.pow(10, exponent));
-        for (int index = 0; index < vectors.length; index++) {
+        for (int index = 0; index < productFactors.size(); index++) {
             EstimateLoops.applyFactors(
-                    vectors[index], product.factors().get(index).isDivisor(), rowCount, estimates);
+                    vectors[firstVector + index], productFactors.get(index).isDivisor(), rowCount, estimates);
         }
-        EstimateLoops.shiftForRounding(product.mode(), rowCount, estimates);
         return estimates;
     }
 
@@ -110,8 +131,7 @@ final class RoundedProductNode implements Node {
     private Node getExactFunction() {
         if (exactFunction == null) {
             exactFunction = NodeCompiler.compileLiterally(product.function(), context);
-            product.factors()
-                    .forEach(factor -> gatherers.add(new Gatherer(factor.value().type())));
+            product.listFactors().forEach(factor -> gatherers.add(new Gatherer(factor.type())));
         }
         return exactFunction;
     }
