@@ -92,6 +92,7 @@ final class DefinitionEditor {
                 alterView(requireNonNull(view).definition().applyRename(oldName, movedName));
             }
         });
+        draft.history.recordSchemaRename(name, newName);
         draft.schemas.remove(name);
     }
 

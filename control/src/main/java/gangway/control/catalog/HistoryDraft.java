@@ -1,8 +1,12 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
@@ -113,6 +117,23 @@ final class HistoryDraft {
                             table.definition().name(),
                             table.definition().columns(),
                             table.attributes());
+        }
+    }
+
+    /** Moves the dropped tables of a renamed schema, so that {@code UNDROP} and erasure still find them. */
+    void recordSchemaRename(String name, String newName) {
+        for (long tableId : Set.copyOf(Sets.union(tables.asMap().keySet(), changedTables.keySet()))) {
+            TableHistoryDraft changed = changedTables.get(tableId);
+            TableHistory.Drop drop = changed != null
+                    ? changed.drop
+                    : requireNonNull(tables.get(tableId)).drop();
+            if (drop != null && drop.name().schema().equals(name)) {
+                requireNonNull(findTable(tableId)).drop = new TableHistory.Drop(
+                        drop.timeMicros(),
+                        new QualifiedName(newName, drop.name().name()),
+                        drop.columns(),
+                        drop.attributes());
+            }
         }
     }
 

@@ -130,6 +130,19 @@ final class CatalogHistoryTest {
     }
 
     @Test
+    void droppedTableFollowsARenameOfItsSchema() {
+        appendRows(TABLE_ID, 10, 0);
+        QualifiedName name = catalog.getTable(TABLE_ID).definition().name();
+        commit(new CatalogChange.DropRelation(TABLE_ID));
+
+        commit(new CatalogChange.RenameSchema(name.schema(), "renamed", true));
+
+        assertThat(catalog.history().listDroppedTableIds(name)).isEmpty();
+        assertThat(catalog.history().listDroppedTableIds(new QualifiedName("renamed", name.name())))
+                .containsExactly(TABLE_ID);
+    }
+
+    @Test
     void aCompactionThatDiscardsDeletedRowsEndsTheHistoryOrFailsForASnapshot() {
         appendRows(TABLE_ID, 10, 0);
         long timeMicros = catalog.history().clock().timeMicros();
