@@ -13,6 +13,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings.QueueOrder;
 import gangway.control.catalog.User;
+import gangway.control.catalog.UserAccess;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
@@ -318,7 +319,13 @@ final class FairOrderTest {
 
     private void setMaxPriority(String userName, Priority priority) {
         coordinator.commitChange(new CatalogChange.CreateUser(new User(
-                userName, null, List.of(TEAM), false, 0, Map.of(Priority.LIMIT_SETTING, priority.getSqlName()))));
+                userName,
+                null,
+                List.of(TEAM),
+                false,
+                0,
+                Map.of(Priority.LIMIT_SETTING, priority.getSqlName()),
+                UserAccess.DEFAULT)));
     }
 
     private void setPaused(boolean isPaused) {

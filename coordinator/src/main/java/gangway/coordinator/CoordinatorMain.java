@@ -2,6 +2,7 @@ package gangway.coordinator;
 
 import gangway.columnar.SqlException;
 import gangway.coordinator.cache.ResultCache;
+import gangway.coordinator.signon.SignOnOptions;
 import gangway.coordinator.state.SettingValue;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
@@ -54,6 +55,9 @@ public final class CoordinatorMain extends NodeCommand {
     private String historyRetention = "";
 
     @Mixin
+    private final SignOnOptions signOn = new SignOnOptions();
+
+    @Mixin
     private final PlannedStop plannedStop = new PlannedStop();
 
     private CoordinatorMain() {
@@ -78,7 +82,8 @@ public final class CoordinatorMain extends NodeCommand {
                 httpPort,
                 plannedStop.getTimeout(),
                 new ResultCache.Options(resultCacheBytes, verifiesResultCache),
-                parseHistoryRetention());
+                parseHistoryRetention(),
+                signOn.createProviders(config.credentials() != null));
     }
 
     private Duration parseHistoryRetention() {

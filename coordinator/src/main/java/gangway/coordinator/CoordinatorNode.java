@@ -12,6 +12,7 @@ import gangway.coordinator.layout.LayoutScheduler;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.session.SessionStack;
+import gangway.coordinator.signon.SignOnProviders;
 import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
@@ -35,11 +36,12 @@ public final class CoordinatorNode implements AutoCloseable {
             int httpPort,
             Duration stopTimeout,
             ResultCache.Options cacheOptions,
-            Duration historyRetention)
+            Duration historyRetention,
+            SignOnProviders providers)
             throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions, historyRetention);
+            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions, historyRetention, providers);
             return node;
         } catch (IOException | RuntimeException exception) {
             node.close();
@@ -53,7 +55,8 @@ public final class CoordinatorNode implements AutoCloseable {
             int httpPort,
             Duration stopTimeout,
             ResultCache.Options cacheOptions,
-            Duration historyRetention)
+            Duration historyRetention,
+            SignOnProviders providers)
             throws IOException {
 
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
@@ -64,8 +67,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Credentials credentials = config.credentials();
         PostgresServer sqlServer = new PostgresServer(config.listenAddress(), sqlPort);
         resources.register(sqlServer::close);
-        SessionStack stack =
-                SessionStack.start(config, endpoint, credentials, cacheOptions, historyRetention.isPositive());
+        SessionStack stack = SessionStack.start(
+                config, endpoint, credentials, cacheOptions, historyRetention.isPositive(), providers);
         resources.register(stack::close);
         QueryService queries = stack.queries();
         resources.register(

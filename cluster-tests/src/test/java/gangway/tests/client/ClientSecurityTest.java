@@ -11,6 +11,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
 import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.signon.SignOnProviders;
 import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
@@ -19,17 +20,12 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +46,11 @@ import org.postgresql.shaded.com.ongres.scram.client.ScramClient;
 /** Checks each guard of a cluster that has credentials, over SQL and HTTP. */
 class ClientSecurityTest {
     private static final String PASSWORD = "s3cret-pässword";
-    private static final List<Process> processes = new ArrayList<>();
 
     @TempDir
     static Path directory;
 
+    private static SecureCluster cluster;
     private static PortRange ports;
     private static Credentials credentials;
     private static SqlClient admin;
@@ -63,16 +59,10 @@ class ClientSecurityTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        ports = PortRange.reserve();
-        GangwayCommand.runGangway("credentials", "create", "--directory", directory.resolve("credentials"))
-                .requireSuccess();
-        credentials = Credentials.load(directory.resolve("credentials"));
-        startNode("manager", 2);
-        startNode("worker", 3);
-        startNode("coordinator", 4, "--sql-port", ports.getBasePort(), "--http-port", ports.getBasePort() + 1);
-        TestCluster.waitUntilAsserted(() -> assertThatNoException()
-                .isThrownBy(() -> admin = connect("admin", credentials.readInitialAdminPassword(), "verify-full")));
-        admin.waitForRows("SELECT state FROM gangway.nodes WHERE role = 'worker'", "live");
+        cluster = new SecureCluster(directory);
+        ports = cluster.ports;
+        credentials = cluster.credentials;
+        admin = cluster.startNodes();
         admin.execute(
                 "CREATE TEAM finance",
                 "CREATE TEAM sales",
@@ -87,14 +77,13 @@ class ClientSecurityTest {
 
     @AfterAll
     static void stopCluster() throws IOException {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
-        ports.close();
+        cluster.close();
     }
 
     /** A cluster without credentials stores such a user for {@code ALTER USER admin SET}, and in a restore. */
     @Test
     void storedAdministratorWithoutAPasswordHasTheInitialOne() {
-        Authenticator authenticator = new Authenticator(null, credentials, null);
+        Authenticator authenticator = new Authenticator(null, credentials, null, SignOnProviders.NONE);
         Catalog catalog = Catalog.INITIAL.applyChanges(List.of(
                 new CatalogChange.CreateTeam("admin", TeamOptions.NONE, true),
                 new CatalogChange.CreateUser(new User("admin", 0)),
@@ -227,7 +216,7 @@ class ClientSecurityTest {
 
     @Test
     void servesMetricsWhileTheManagerIsStopped() throws Exception {
-        GangwayCommand.sendSignal(processes.getFirst().pid(), "STOP");
+        GangwayCommand.sendSignal(cluster.processes.getFirst().pid(), "STOP");
         try {
             TestCluster.waitUntilAsserted(() -> assertThat(
                             sendRequest("ana", PASSWORD, "GET", "/metrics", "").body())
@@ -235,7 +224,7 @@ class ClientSecurityTest {
             assertThat(sendRequest("ana", "wrong", "GET", "/metrics", "").statusCode())
                     .isEqualTo(401);
         } finally {
-            GangwayCommand.sendSignal(processes.getFirst().pid(), "CONT");
+            GangwayCommand.sendSignal(cluster.processes.getFirst().pid(), "CONT");
         }
     }
 
@@ -514,7 +503,7 @@ class ClientSecurityTest {
     @Test
     void stalledDownloadBlocksNeitherOtherRequestsNorAStop() throws Exception {
         int port = ports.getBasePort() + 7;
-        Process coordinator = startNode("coordinator", 5, "--sql-port", port - 1, "--http-port", port);
+        Process coordinator = cluster.startNode("coordinator", 5, "--sql-port", port - 1, "--http-port", port);
         String sql = "SELECT repeat('x', amount * 10) FROM ledger.salaries, generate_series(1, 30000)";
         assertThat(sendHttp("ana", PASSWORD, "POST", "", sql).statusCode()).isEqualTo(202);
         String ticketId = admin.queryRows("SELECT max(ticket_id) FROM gangway.tickets WHERE team = 'finance'")
@@ -565,32 +554,8 @@ class ClientSecurityTest {
     }
 
     @CanIgnoreReturnValue
-    private static Process startNode(String role, int portOffset, Object... options) throws IOException {
-        String name = Files.exists(directory.resolve(role)) ? role + portOffset : role;
-        List<Object> arguments = new ArrayList<>(List.of(
-                role,
-                "--name",
-                name,
-                "--data-directory",
-                directory.resolve(name),
-                "--credentials",
-                credentials.directory(),
-                "--managers",
-                "127.0.0.1:" + (ports.getBasePort() + 2),
-                "--port",
-                ports.getBasePort() + portOffset));
-        arguments.addAll(List.of(options));
-        processes.add(GangwayCommand.prepareGangway(arguments.toArray())
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve(name + ".log").toFile())
-                .start());
-        return processes.getLast();
-    }
-
     private static SqlClient connect(String user, String password, String sslMode) throws SQLException {
-        String url = "jdbc:postgresql://127.0.0.1:%s/gangway?socketTimeout=120&sslmode=%s&sslrootcert=%s"
-                .formatted(ports.getBasePort(), sslMode, credentials.directory().resolve(Credentials.AUTHORITY_FILE));
-        return new SqlClient(DriverManager.getConnection(url, user, password));
+        return cluster.connect(user, password, sslMode);
     }
 
     private static HttpResponse<String> sendHttp(
@@ -601,17 +566,6 @@ class ClientSecurityTest {
 
     private static HttpResponse<String> sendRequest(
             String user, String password, String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("https://127.0.0.1:" + (ports.getBasePort() + 1) + path))
-                .header(
-                        "Authorization",
-                        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)))
-                .header("Content-Type", "application/json")
-                .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .build();
-        try (HttpClient httpClient =
-                HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
-            return httpClient.send(request, HttpResponse.BodyHandlers.ofString());
-        }
+        return cluster.sendRequest(SecureCluster.formatBasicAuthorization(user, password), method, path, body);
     }
 }

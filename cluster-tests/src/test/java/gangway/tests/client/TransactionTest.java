@@ -118,7 +118,7 @@ class TransactionTest extends ClientTestBase {
     @Test
     void refusesAReadAfterTheTicketOfAnEarlierWriteWasCancelled() throws SQLException {
         client.execute("BEGIN", "CREATE TABLE abandoned AS SELECT 1", "TABLE abandoned");
-        otherClient.execute("CANCEL TICKETS WHERE sql LIKE 'INSERT%abandoned%'");
+        otherClient.execute("CANCEL TICKETS WHERE sql LIKE '%abandoned%'");
 
         client.assertError("40001", "TABLE abandoned");
     }

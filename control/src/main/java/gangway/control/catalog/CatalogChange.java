@@ -57,13 +57,16 @@ public sealed interface CatalogChange {
      * The user of the transaction exists and may act for {@code team}, unless that is null.
      *
      * @param isStored false for a user that exists without {@code CREATE USER}
+     * @param needsWriteAccess whether the user must not be {@code READ ONLY}
      */
     record RequireLogin(
             String userName,
             long userId,
             boolean isStored,
             @Nullable String team,
-            boolean isAdministrator) implements Precondition {}
+            boolean isAdministrator,
+            boolean needsWriteAccess)
+            implements Precondition {}
 
     /** The user {@code name} equals {@code user} or, if that is null, is not stored. */
     record RequireUser(String name, @Nullable User user) implements Precondition {}
@@ -87,14 +90,20 @@ public sealed interface CatalogChange {
     /** Each view that depends on the relation has one of {@code definitionHashes}. */
     record RequireDependentViews(long relationId, Set<Long> definitionHashes) implements Precondition {}
 
-    record RequireSchemaPrivilege(String team, String schema, Privilege privilege) implements PrivilegePrecondition {}
+    /** Unless {@code userName} is null, the privileges of that user and of the roles count too. */
+    record RequireSchemaPrivilege(
+            String team,
+            String schema,
+            Privilege privilege,
+            @Nullable String userName) implements PrivilegePrecondition {}
 
     /** {@code team} has {@code privilege} on the relation, and {@code USAGE} on its schema unless that is {@code openSchema}. */
     record RequireRelationPrivilege(
             String team,
             long relationId,
             Privilege privilege,
-            @Nullable String openSchema) implements PrivilegePrecondition {}
+            @Nullable String openSchema,
+            @Nullable String userName) implements PrivilegePrecondition {}
 
     /** {@code setsCreationVersion} is false only in logs of 0.4.0 and earlier. */
     record CreateSchema(String name, String owner, boolean setsCreationVersion) implements DefinitionChange {
@@ -351,6 +360,11 @@ public sealed interface CatalogChange {
     record SetTeamPaused(String name, boolean isPaused) implements MembershipChange {}
 
     record AllowSchemaCreation(String team, boolean isAllowed) implements MembershipChange {}
+
+    record ChangeTeamRole(String team, String role, boolean isGrant) implements MembershipChange {}
+
+    /** Sets the groups of an external user. A user that does not exist is created with {@code newUserId}. */
+    record RecordSignOn(String userName, long newUserId, List<String> groups) implements MembershipChange {}
 
     record DropTeam(String name) implements MembershipChange {}
 

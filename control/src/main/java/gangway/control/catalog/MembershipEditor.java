@@ -2,11 +2,13 @@ package gangway.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +30,38 @@ final class MembershipEditor {
                         options.applyTo(team.settings()),
                         team.isPaused(),
                         team.canCreateSchemas(),
-                        team.creationVersion()));
+                        team.creationVersion(),
+                        team.roles()));
             }
             case CatalogChange.SetTeamPaused(String name, boolean isPaused) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, team.settings(), isPaused, team.canCreateSchemas(), team.creationVersion()));
+                putTeam(new Team(
+                        name,
+                        team.settings(),
+                        isPaused,
+                        team.canCreateSchemas(),
+                        team.creationVersion(),
+                        team.roles()));
             }
             case CatalogChange.AllowSchemaCreation(String name, boolean isAllowed) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, team.settings(), team.isPaused(), isAllowed, team.creationVersion()));
+                putTeam(new Team(
+                        name, team.settings(), team.isPaused(), isAllowed, team.creationVersion(), team.roles()));
             }
+            case CatalogChange.ChangeTeamRole(String name, String role, boolean isGrant) -> {
+                Team team = requireTeam(name);
+                List<String> otherRoles = RoleEditor.removeName(team.roles(), role);
+                draft.teams.put(
+                        name,
+                        team.withRoles(
+                                isGrant
+                                        ? ImmutableList.<String>builder()
+                                                .addAll(otherRoles)
+                                                .add(role)
+                                                .build()
+                                        : otherRoles));
+            }
+            case CatalogChange.RecordSignOn signOn -> new RoleEditor(draft).recordSignOn(signOn);
             case CatalogChange.DropTeam(String name) -> dropTeam(name);
             case CatalogChange.CreateUser(User user) -> {
                 if (draft.users.get(user.name()) != null) {
@@ -54,10 +78,7 @@ final class MembershipEditor {
                 putUser(getUser(name).withPassword(passwordVerifier));
             case CatalogChange.SetUserSettings update ->
                 putUser(getUser(update.userName()).withSettings(update.settings()));
-            case CatalogChange.DropUser(String name) -> {
-                checkUserExists(name);
-                draft.users.remove(name);
-            }
+            case CatalogChange.DropUser(String name) -> dropUser(getUser(name));
             case CatalogChange.RegisterWorker(Worker worker) -> draft.putWorker(worker);
             case CatalogChange.SetWorkerAlive(int workerIndex, long registrationIndex, boolean isAlive) -> {
                 Worker worker = draft.getWorkers().get(workerIndex);
@@ -104,6 +125,11 @@ final class MembershipEditor {
 
     private void createTeam(CatalogChange.CreateTeam create) {
         if (draft.teams.get(create.name()) == null) {
+            User namesake = draft.users.get(create.name());
+            if (namesake != null && namesake.isRole()) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(create.name()));
+            }
             // The administrator's team owns the schema public before it exists.
             if (create.detachesEarlierObjects() && !create.name().equals(User.ADMINISTRATOR_NAME)) {
                 detachEarlierObjects(create.name());
@@ -119,7 +145,8 @@ final class MembershipEditor {
                     create.options().applyTo(defaults),
                     false,
                     false,
-                    create.setsCreationVersion() ? draft.version : 0));
+                    create.setsCreationVersion() ? draft.version : 0,
+                    List.of()));
         } else if (!create.ifNotExists()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(create.name()));
         }
@@ -175,18 +202,22 @@ final class MembershipEditor {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop team \"%s\" because it has users".formatted(name));
         }
-        Iterable<ObjectAttributes> objects = Iterables.concat(
-                draft.schemas.asMap().values(),
-                Iterables.transform(draft.external.locations().values(), Location::attributes),
-                Iterables.transform(draft.tables.asMap().values(), Table::attributes),
-                Iterables.transform(draft.views.asMap().values(), View::attributes));
-        if (Iterables.any(objects, attributes -> attributes.namesRole(name))) {
+        if (isNamedByAnyObject(name)) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop team \"%s\" because it owns objects or has privileges".formatted(name));
         }
         new HistoryEditor(draft).detachTeam(name);
         draft.teams.remove(name);
+    }
+
+    private boolean isNamedByAnyObject(String grantee) {
+        Iterable<ObjectAttributes> objects = Iterables.concat(
+                draft.schemas.asMap().values(),
+                Iterables.transform(draft.external.locations().values(), Location::attributes),
+                Iterables.transform(draft.tables.asMap().values(), Table::attributes),
+                Iterables.transform(draft.views.asMap().values(), View::attributes));
+        return Iterables.any(objects, attributes -> attributes.namesRole(grantee));
     }
 
     private Team requireTeam(String name) {
@@ -209,8 +240,26 @@ final class MembershipEditor {
     }
 
     private void putUser(User user) {
+        if (user.isRole() && draft.teams.get(user.name()) != null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(user.name()));
+        }
         user.teams().forEach(this::requireTeam);
         draft.users.put(user.name(), user);
+        new RoleEditor(draft).updateMappings(user);
+    }
+
+    /** The statement revokes the privileges that it sees, so any that remain come from a concurrent grant. */
+    private void dropUser(User user) {
+        String grantee = Grantees.getUserKey(user.name());
+        if (isNamedByAnyObject(grantee)) {
+            throw WriteValidator.createConflict("grant to " + user.name());
+        }
+        new HistoryEditor(draft).detachTeam(grantee);
+        draft.users.remove(user.name());
+        if (user.isRole()) {
+            new RoleEditor(draft).removeMemberships(user.name());
+            new RoleEditor(draft).updateMappings(user);
+        }
     }
 
     private Worker requireWorker(String name) {

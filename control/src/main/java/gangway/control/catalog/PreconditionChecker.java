@@ -76,14 +76,24 @@ final class PreconditionChecker {
                     }
                 }
             }
-            case CatalogChange.RequireSchemaPrivilege(String team, String schema, Privilege privilege) ->
-                checkPrivilege(draft.schemas.get(schema), team, privilege, "schema " + schema);
+            case CatalogChange.RequireSchemaPrivilege required ->
+                checkPrivilege(
+                        draft.schemas.get(required.schema()),
+                        required.team(),
+                        required.userName(),
+                        required.privilege(),
+                        "schema " + required.schema());
             case CatalogChange.RequireRelationPrivilege required -> {
                 QualifiedName name = getName(required.relationId());
-                checkPrivilege(getAttributes(required.relationId()), required.team(), required.privilege(), name);
+                checkPrivilege(
+                        getAttributes(required.relationId()),
+                        required.team(),
+                        required.userName(),
+                        required.privilege(),
+                        name);
                 if (!name.schema().equals(required.openSchema())) {
-                    checkPrecondition(
-                            new CatalogChange.RequireSchemaPrivilege(required.team(), name.schema(), Privilege.USAGE));
+                    checkPrecondition(new CatalogChange.RequireSchemaPrivilege(
+                            required.team(), name.schema(), Privilege.USAGE, required.userName()));
                 }
             }
         }
@@ -96,16 +106,29 @@ final class PreconditionChecker {
         }
         boolean needsAdministrator = login.isAdministrator() || User.ADMINISTRATOR_NAME.equals(login.team());
         return user.id() == login.userId()
+                && user.canLogIn()
+                && !(login.needsWriteAccess() && createGrantees().isReadOnly(user.name()))
                 && (login.team() == null
                         || user.isAdministrator()
                         || (!needsAdministrator && user.teams().contains(login.team())));
     }
 
-    private static void checkPrivilege(
-            @Nullable ObjectAttributes attributes, String team, Privilege privilege, Object objectName) {
-        if (attributes == null || !attributes.hasPrivilege(team, privilege)) {
+    private Grantees createGrantees() {
+        return new Grantees(draft.users.asMap(), draft.teams.asMap());
+    }
+
+    private void checkPrivilege(
+            @Nullable ObjectAttributes attributes,
+            String team,
+            @Nullable String userName,
+            Privilege privilege,
+            Object objectName) {
+        if (attributes == null
+                || !(userName == null
+                        ? attributes.hasPrivilege(team, privilege)
+                        : createGrantees().hasPrivilege(attributes, team, userName, privilege))) {
             throw WriteValidator.createConflict(
-                    "revocation of %s on %s from team %s".formatted(privilege, objectName, team));
+                    "revocation of %s on %s from team %s".formatted(privilege, objectName, Grantees.getName(team)));
         }
     }
 

@@ -54,8 +54,7 @@ public final class AdministrationStatements {
     private String dispatchStatement(AdministrationStatement statement) {
         CatalogView view = session.getCatalogView();
         Catalog catalog = view.getCatalog();
-        UserChanges users =
-                new UserChanges(view.getAccess(), session.getServices().authenticator());
+        UserChanges users = createUserChanges();
         return switch (statement) {
             case AdministrationStatement.CreateTeam create ->
                 applyAsAdministrator("CREATE TEAM", TeamChanges.createTeam(create));
@@ -79,8 +78,7 @@ public final class AdministrationStatements {
             case AdministrationStatement.AlterUser alter -> applyChanges("ALTER ROLE", List.of(users.alterUser(alter)));
             case AdministrationStatement.DropUser drop
             when drop.ifExists() && !catalog.users().containsKey(drop.name()) -> skipDrop("role", drop.name());
-            case AdministrationStatement.DropUser drop ->
-                applyAsAdministrator("DROP ROLE", UserChanges.dropUser(drop.name()));
+            case AdministrationStatement.DropUser drop -> applyChanges("DROP ROLE", users.dropUser(drop.name()));
             case AdministrationStatement.ChangeSchemaCreation change -> {
                 view.getAccess().requireAdministrator("change privileges on the database");
                 yield applyChanges(
@@ -90,8 +88,7 @@ public final class AdministrationStatements {
                                         team -> new CatalogChange.AllowSchemaCreation(team, change.isGrant()))
                                 .toList());
             }
-            case AdministrationStatement.ChangeMembership change ->
-                applyChanges(change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE", users.changeMembership(change));
+            case AdministrationStatement.ChangeMembership change -> changeMembership(change);
             case AdministrationStatement.ChangePrivileges change ->
                 applyChanges(change.isGrant() ? "GRANT" : "REVOKE", PrivilegeChanges.planChanges(view, change));
             case AdministrationStatement.AlterDefaultPrivileges alter ->
@@ -117,6 +114,24 @@ public final class AdministrationStatements {
                 cancelMatchingTickets(view.getAccess().identity(), cancel.conditionText());
             case AdministrationStatement.EraseTickets erase -> eraseTickets(erase.conditionText());
         };
+    }
+
+    private UserChanges createUserChanges() {
+        return new UserChanges(
+                session.getCatalogView().getAccess(),
+                session.getServices().authenticator(),
+                session.getValues(List.of()));
+    }
+
+    /** Each change replaces a whole user, so it is planned after the one before it. */
+    private String changeMembership(AdministrationStatement.ChangeMembership statement) {
+        String command = statement.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
+        for (AdministrationStatement.Grantee member : statement.members()) {
+            for (String name : statement.names()) {
+                applyChanges(command, createUserChanges().changeMembership(name, member, statement.isGrant()));
+            }
+        }
+        return command;
     }
 
     private String drainNode(String name) {

@@ -12,12 +12,12 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Location;
-import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.ddl.FunctionStatements;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.AdministrationStatement.AlterDefaultPrivileges;
 import gangway.sql.syntax.AdministrationStatement.ChangePrivileges;
 import gangway.sql.syntax.AdministrationStatement.PrivilegeTarget;
@@ -40,15 +40,17 @@ final class PrivilegeChanges {
 
     static List<CatalogChange> planChanges(CatalogView view, ChangePrivileges statement) {
         PrivilegeChanges planner = new PrivilegeChanges(view, statement);
-        for (String grantee : statement.grantees()) {
-            if (!grantee.equals(ObjectAttributes.PUBLIC)) {
-                view.getAccess().requireTeamExists(grantee);
+        for (AdministrationStatement.Grantee named : statement.grantees()) {
+            for (String grantee : RoleChanges.resolveGrantee(
+                    view.getCatalog(), named, statement.isGrant(), /* prefersTeam= */ true)) {
+                statement.objects().forEach(name -> planner.addObject(name, grantee));
+                statement
+                        .functions()
+                        .forEach(name -> planner.addRelation(
+                                FunctionStatements.requireFunction(view, name),
+                                grantee,
+                                planner.createChange(grantee)));
             }
-            statement.objects().forEach(name -> planner.addObject(name, grantee));
-            statement
-                    .functions()
-                    .forEach(name -> planner.addRelation(
-                            FunctionStatements.requireFunction(view, name), grantee, planner.createChange(grantee)));
         }
         return planner.changes.stream().distinct().toList();
     }

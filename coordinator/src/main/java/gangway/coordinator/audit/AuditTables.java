@@ -86,8 +86,9 @@ public final class AuditTables {
                 FROM gangway.stored_statements WHERE %s GROUP BY day, team, user_name""".formatted(VISIBLE_ROWS));
     }
 
+    /** With the default shard count, a table that is created while workers still register would decide that of all later ones. */
     private static String formatTable(VirtualTable<?> table, String timeColumn) {
-        return "CREATE TABLE %s (%s) WITH (history_retention = '0') CLUSTER BY (%s)"
+        return "CREATE TABLE %s (%s) WITH (shards = 4, history_retention = '0') CLUSTER BY (%s)"
                 .formatted(
                         getName(table),
                         table.getColumns().stream()

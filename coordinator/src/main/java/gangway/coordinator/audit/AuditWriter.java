@@ -8,6 +8,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditRecord;
 import gangway.control.audit.AuditSchema;
@@ -51,6 +52,7 @@ public final class AuditWriter {
     /** A write continues without a pause while the outbox has at least this many further records. */
     private static final int BACKLOG_RECORD_COUNT = 1000;
 
+    private static final int MAX_CREATION_ATTEMPT_COUNT = 3;
     private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofMinutes(30);
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
 
@@ -156,20 +158,37 @@ public final class AuditWriter {
         }
     }
 
-    /** Creates the history's team, tables and views, unless they exist. A concurrent creation makes it throw. */
+    /** Creates the history's team, tables and views, unless they exist. */
     public static void createMissingTables(CoordinatorServices services, SessionDirectory directory) {
         ControlPlane controlPlane = services.getControlPlane();
-        if (!services.getAuditReporter().isEnabled()
-                || listMissingNames(controlPlane.getCatalog()).isEmpty()) {
-            return;
+        for (int attempt = 1;
+                services.getAuditReporter().isEnabled()
+                        && !listMissingNames(controlPlane.getCatalog()).isEmpty();
+                attempt++) {
+            try {
+                createTables(services, directory);
+            } catch (SqlException exception) {
+                // A concurrent creation can win the first commit, and then the second.
+                if (attempt == MAX_CREATION_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+                Blocking.awaitFuture(controlPlane.synchronizeCatalog());
+            }
         }
-        Blocking.awaitFuture(controlPlane.commitTransaction(
-                List.of(new CatalogChange.CreateTeam(AuditSchema.TEAM, TEAM_OPTIONS, true)), List.of()));
+    }
+
+    private static void createTables(CoordinatorServices services, SessionDirectory directory) {
+        ControlPlane controlPlane = services.getControlPlane();
+        if (!controlPlane.getCatalog().hasSchema(AuditSchema.NAME)) {
+            Blocking.awaitFuture(controlPlane.commitTransaction(
+                    List.of(
+                            new CatalogChange.CreateTeam(AuditSchema.TEAM, TEAM_OPTIONS, true),
+                            new CatalogChange.CreateSchema(AuditSchema.NAME, AuditSchema.TEAM)),
+                    List.of()));
+        }
         try (InternalSession session = openSession(services, directory)) {
             Transaction transaction = session.getState().getTransaction();
-            if (!transaction.getCatalog().hasSchema(AuditSchema.NAME)) {
-                transaction.addChange(new CatalogChange.CreateSchema(AuditSchema.NAME, AuditSchema.TEAM));
-            }
+
             for (QualifiedName name : listMissingNames(transaction.getCatalog())) {
                 session.runSchemaStatement(
                         requireNonNull(AuditTables.listDefinitions().get(name)));

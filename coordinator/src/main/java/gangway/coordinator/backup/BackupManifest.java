@@ -14,6 +14,7 @@ import gangway.control.catalog.CatalogHistory;
 import gangway.control.catalog.ChangeQueue;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.ExternalStorage;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.StorageUsage;
@@ -191,6 +192,7 @@ public record BackupManifest(
             names.add(attributes.owner());
             names.addAll(attributes.privilegesByGrantee().keySet());
         }
+        names.removeIf(Grantees::isUserKey);
         names.removeAll(Set.of(ObjectAttributes.PUBLIC, User.ADMINISTRATOR_NAME));
         teams.forEach(team -> names.remove(team.name()));
         return names;

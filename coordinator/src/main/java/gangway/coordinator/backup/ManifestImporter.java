@@ -24,6 +24,7 @@ import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.syntax.AdministrationStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +121,9 @@ final class ManifestImporter {
     }
 
     private void importUser(User user) {
-        logRestore("USER " + user.name() + StatementAuditLog.formatUserAccess(user.isAdministrator(), user.teams()));
+        logRestore("USER " + user.name()
+                + new AdministrationStatement.UserAttributes(
+                        null, user.teams(), user.isAdministrator(), null, null, null, user.isExternal(), null));
         if (!user.name().equals(access.identity().userName())) {
             transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
         } else if (!user.settings().isEmpty()) {
@@ -134,11 +137,19 @@ final class ManifestImporter {
     private void importTeam(Team team) {
         logRestore("TEAM " + team.name());
         switch (team) {
-            case Team(String name, TeamSettings settings, boolean isPaused, boolean canCreateSchemas, long _) -> {
+            case Team(
+                    String name,
+                    TeamSettings settings,
+                    boolean isPaused,
+                    boolean canCreateSchemas,
+                    long _,
+                    List<String> roles) -> {
                 transaction.addChange(new CatalogChange.CreateTeam(name, TeamOptions.NONE, true));
                 transaction.addChange(new CatalogChange.AlterTeam(
                         name, convertSettings(name, settings), /* waivesStorageLimit= */ true));
                 transaction.addChange(new CatalogChange.SetTeamPaused(name, isPaused));
+                roles.forEach(role ->
+                        transaction.addChange(new CatalogChange.ChangeTeamRole(name, role, /* isGrant= */ true)));
                 transaction.addChange(new CatalogChange.AllowSchemaCreation(name, canCreateSchemas));
             }
         }

@@ -15,6 +15,7 @@ import gangway.control.catalog.TableHistory;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
@@ -51,6 +52,11 @@ final class TableMaintenance {
             throw SqlException.createUnsupported("a column list without the ANALYZE option");
         }
         List<TableDefinition> tables = selectTables(statement);
+        AccessControl access = session.getCatalogView().getAccess();
+        tables.forEach(access::requireOwner);
+        if (statement.tables().isEmpty()) {
+            access.requireWriteAccess();
+        }
         requireColumns(statement, tables);
         if (statement.options().contains("vacuum")) {
             vacuumTables(

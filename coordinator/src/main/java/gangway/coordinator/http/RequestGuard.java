@@ -15,6 +15,7 @@ import java.util.Objects;
 /** Checks where a request comes from and who sends it. */
 final class RequestGuard {
     private static final String BASIC_PREFIX = "Basic ";
+    private static final String BEARER_PREFIX = "Bearer ";
 
     private record Login(String userName, String password) {}
 
@@ -57,8 +58,14 @@ final class RequestGuard {
     }
 
     Identity authenticateUser(Exchange exchange) {
+        String authorization = Objects.requireNonNullElse(exchange.findHeader("Authorization"), "");
+        if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return authenticator.authenticateToken(
+                    authorization.substring(BEARER_PREFIX.length()).strip(), exchange.getClientAddress());
+        }
         Login login = parseLogin(exchange);
-        return authenticator.authenticate(login.userName(), login.password(), exchange.getClientAddress());
+        return authenticator.authenticate(
+                login.userName(), login.password(), exchange.getClientAddress(), /* isRequest= */ true);
     }
 
     private static Login parseLogin(Exchange exchange) {

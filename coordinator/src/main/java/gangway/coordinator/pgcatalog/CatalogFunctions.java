@@ -158,7 +158,7 @@ public final class CatalogFunctions {
                                 role.isString(0)
                                         ? role.getString(0)
                                         : rolesByOid.get().get(role.getInt(0)))
-                        .map(question.access().identity()::canActFor);
+                        .map(question.access()::hasRole);
             }
             case "txid_current" -> Optional.of(view.getCatalog().version());
             case "age" -> Optional.of(Ints.saturatedCast(view.getCatalog().version() - arguments.getLong(0)));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
@@ -102,7 +103,7 @@ final class InformationSchemaRows {
                                                         "grantee",
                                                         grant.getKey().equals(ObjectAttributes.PUBLIC)
                                                                 ? "PUBLIC"
-                                                                : grant.getKey())
+                                                                : Grantees.getName(grant.getKey()))
                                                 .set("privilege_type", privilege.name())
                                                 .set(
                                                         "is_grantable",

@@ -36,9 +36,7 @@ record PrivilegeQuestion(AccessControl access, FunctionArguments arguments) {
         if (user == null && !caller.catalog().teams().containsKey(role) && !role.equals(ObjectAttributes.PUBLIC)) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(role));
         }
-        Identity identity = user == null
-                ? new Identity(role, 0, role, role.equals(User.ADMINISTRATOR_NAME))
-                : new Identity(role, user.id(), user.teams().getFirst(), user.isAdministrator());
+        Identity identity = user == null ? Identity.fromTeam(role) : Identity.fromUser(user);
         return new AccessControl(identity, caller.catalog(), caller.isLocalCluster());
     }
 

@@ -6,6 +6,7 @@ import static gangway.coordinator.security.DefaultPrivileges.STANDARD_TABLE_PRIV
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
@@ -331,7 +332,7 @@ final class RelationRows {
                         .formatted(
                                 grant.getKey().equals(ObjectAttributes.PUBLIC)
                                         ? ""
-                                        : Identifiers.quoteIfNeeded(grant.getKey()),
+                                        : Identifiers.quoteIfNeeded(Grantees.getName(grant.getKey())),
                                 grant.getValue().stream()
                                         .map(RelationRows::getPrivilegeLetter)
                                         .sorted(Comparator.comparingInt(PRIVILEGE_LETTER_ORDER::indexOf))

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
@@ -17,8 +19,10 @@ import gangway.expression.value.TimeZones;
 import gangway.sql.syntax.SqlText;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of the {@code pg_catalog} tables about types, roles, sessions and the server itself. */
 final class ServerRows {
@@ -161,6 +165,7 @@ final class ServerRows {
                         .set("rolcreaterole", isAdministrator(catalog, name))
                         .set("rolcreatedb", false)
                         .set("rolcanlogin", isUser(catalog, name))
+                        .set("rolvaliduntil", findValidUntilMicros(catalog, name))
                         .set("rolreplication", false)
                         .set("rolconnlimit", UNLIMITED)
                         .set("rolpassword", "********")
@@ -173,6 +178,7 @@ final class ServerRows {
                 .filter(name -> isUser(catalog, name))
                 .map(name -> new CatalogRow()
                         .set("usename", name)
+                        .set("valuntil", findValidUntilMicros(catalog, name))
                         .set("usesysid", Oids.getRoleOid(name))
                         .set("usecreatedb", false)
                         .set("usesuper", isAdministrator(catalog, name))
@@ -182,14 +188,38 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listMemberships(CatalogObjects objects) {
-        return objects.getCatalog().users().values().stream()
-                .flatMap(user -> user.teams().stream()
-                        .filter(team -> !team.equals(user.name()))
-                        .map(team -> new CatalogRow()
-                                .set("roleid", Oids.getRoleOid(team))
-                                .set("member", Oids.getRoleOid(user.name()))
-                                .set("grantor", ADMINISTRATOR_OID)
-                                .set("set_option", true)));
+        Catalog catalog = objects.getCatalog();
+        return Stream.concat(
+                catalog.users().values().stream()
+                        .flatMap(user -> Stream.concat(
+                                describeMemberships(
+                                        user.name(), user.isRole() ? List.of() : user.teams(), /* isTeam= */ true),
+                                describeMemberships(
+                                        user.name(),
+                                        Iterables.concat(
+                                                user.access().roles(),
+                                                user.access().groupRoles()),
+                                        /* isTeam= */ false))),
+                catalog.teams().values().stream()
+                        .flatMap(team -> describeMemberships(team.name(), team.roles(), /* isTeam= */ false)));
+    }
+
+    /** A member sets a team with {@code SET ROLE}, and inherits from a role. */
+    private static Stream<CatalogRow> describeMemberships(String member, Iterable<String> names, boolean isTeam) {
+        return Streams.stream(names)
+                .distinct()
+                .filter(name -> !name.equals(member))
+                .map(name -> new CatalogRow()
+                        .set("roleid", Oids.getRoleOid(name))
+                        .set("member", Oids.getRoleOid(member))
+                        .set("grantor", ADMINISTRATOR_OID)
+                        .set("inherit_option", !isTeam)
+                        .set("set_option", isTeam));
+    }
+
+    private static @Nullable Long findValidUntilMicros(Catalog catalog, String name) {
+        User user = catalog.users().get(name);
+        return user == null ? null : user.access().validUntilMicros();
     }
 
     static CatalogRow describeActivity(SessionActivity session) {
@@ -209,7 +239,8 @@ final class ServerRows {
     }
 
     private static boolean isUser(Catalog catalog, String name) {
-        return name.equals(User.ADMINISTRATOR_NAME) || catalog.users().containsKey(name);
+        User user = catalog.users().get(name);
+        return name.equals(User.ADMINISTRATOR_NAME) || (user != null && user.canLogIn());
     }
 
     private static boolean isAdministrator(Catalog catalog, String name) {

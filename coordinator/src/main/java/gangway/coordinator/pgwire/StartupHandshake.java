@@ -8,6 +8,7 @@ import gangway.coordinator.security.ScramExchange;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.SessionManager;
 import gangway.coordinator.state.SessionClient;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * [GSSENCRequest        -> 'N']
  * [SSLRequest           -> 'S' and the TLS handshake | 'N']
- * StartupMessage        -> [NegotiateProtocolVersion] [AuthenticationSASL]
+ * StartupMessage        -> [NegotiateProtocolVersion] [AuthenticationSASL | AuthenticationCleartextPassword]
+ * [PasswordMessage]
  * [SASLInitialResponse  -> AuthenticationSASLContinue
  *  SASLResponse         -> AuthenticationSASLFinal]
  *                          AuthenticationOk BackendKeyData
@@ -35,10 +37,14 @@ final class StartupHandshake {
     private static final int SSL_REQUEST = 80877103;
     private static final int GSS_ENCRYPTION_REQUEST = 80877104;
     private static final int AUTHENTICATION_OK = 0;
+    private static final int AUTHENTICATION_CLEARTEXT_PASSWORD = 3;
     private static final int AUTHENTICATION_SASL = 10;
     private static final int AUTHENTICATION_SASL_CONTINUE = 11;
     private static final int AUTHENTICATION_SASL_FINAL = 12;
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+
+    /** A token with many groups is larger than any other message of a login. */
+    private static final int MAX_PASSWORD_MESSAGE_BYTES = 64 << 10;
 
     private final SessionManager sessions;
     private final Authenticator authenticator;
@@ -77,24 +83,33 @@ final class StartupHandshake {
                     "this server accepts only TLS connections",
                     "Connect with sslmode=verify-full and the cluster's ca.crt as sslrootcert.");
         }
-        Identity identity = authenticator.recordLogin(
-                userName,
-                socket.getClientAddress(),
-                /* isRequest= */ false,
-                () -> {
+        Session session = sessions.openSession(authenticateUser(userName, socket, reader, writer), parameters, client);
+        writer.writeBackendKey(session.getProcessId(), session.getSecretKey());
+        return session;
+    }
+
+    private Identity authenticateUser(
+            String userName, ClientSocket socket, MessageReader reader, MessageWriter writer) {
+        InetAddress address = socket.getClientAddress();
+        if (authenticator.needsProvider(userName)) {
+            writer.writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
+            String password =
+                    readResponse(reader, writer, MAX_PASSWORD_MESSAGE_BYTES).readString();
+            Identity identity = authenticator.authenticate(userName, password, address, /* isRequest= */ false);
+            writer.writeAuthentication(AUTHENTICATION_OK, "");
+            return identity;
+        }
+        return authenticator.recordLocalLogin(
+                new Authenticator.LoginAttempt(userName, address, /* isRequest= */ false), () -> {
                     if (authenticator.isPasswordRequired()) {
                         verifyPassword(
-                                authenticator.startExchange(
-                                        userName, socket.getClientAddress(), socket.getServerCertificate()),
+                                authenticator.startExchange(userName, address, socket.getServerCertificate()),
                                 reader,
                                 writer);
                     }
                     writer.writeAuthentication(AUTHENTICATION_OK, "");
                     return authenticator.resolveIdentity(userName);
                 });
-        Session session = sessions.openSession(identity, parameters, client);
-        writer.writeBackendKey(session.getProcessId(), session.getSecretKey());
-        return session;
     }
 
     private void negotiateEncryption(ClientSocket socket, MessageReader reader, int requestCode) {
@@ -146,11 +161,16 @@ final class StartupHandshake {
     }
 
     private static ClientMessage readSaslResponse(MessageReader reader, MessageWriter writer) {
+        return readResponse(reader, writer, MessageReader.MAX_STARTUP_MESSAGE_BYTES);
+    }
+
+    private static ClientMessage readResponse(MessageReader reader, MessageWriter writer, int maxByteCount) {
         writer.flush();
-        ClientMessage message = reader.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES);
+        ClientMessage message = reader.readMessage(maxByteCount);
         if (message.getType() != 'p') {
             throw new SqlException(
-                    SqlState.PROTOCOL_VIOLATION, "expected SASL response, got message type " + (int) message.getType());
+                    SqlState.PROTOCOL_VIOLATION,
+                    "expected a SASL response or a password, got message type " + (int) message.getType());
         }
         return message;
     }

@@ -198,18 +198,10 @@ public final class QueryRunner {
                 throw exception;
             }
             if (AuditWriter.concernsMissingTable(exception.getError())) {
-                createHistoryTables();
+                AuditWriter.createMissingTables(session.getServices(), directory);
             }
             session.synchronizeCatalog();
             return action.apply(session.getCatalogView());
-        }
-    }
-
-    private void createHistoryTables() {
-        try {
-            AuditWriter.createMissingTables(session.getServices(), directory);
-        } catch (SqlException _) {
-            // Another coordinator has created them, or the repeated analysis reports that they are missing.
         }
     }
 

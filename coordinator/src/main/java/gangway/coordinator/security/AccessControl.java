@@ -2,10 +2,12 @@ package gangway.coordinator.security;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
@@ -21,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one identity may do in one version of the catalog. Teams own objects and receive privileges.
+ * What one identity may do in one version of the catalog. Teams own objects. The privileges of the team, the user and their roles add up.
  *
  * @param isLocalCluster whether every team may read and create tables in schema {@code public}
  * @param snapshotAttributes if {@code catalog} is a snapshot, these decide for its objects, so that it preserves no revoked
@@ -40,6 +42,9 @@ public record AccessControl(
             return privilege == Privilege.SELECT;
         }
         String schema = relation.name().schema();
+        if (isRefusedAsReadOnly(schema, privilege)) {
+            return false;
+        }
         SnapshotAttributes.Schema latestSchema = snapshotAttributes == null
                 ? null
                 : snapshotAttributes.findLatestSchema(
@@ -63,7 +68,7 @@ public record AccessControl(
             // The schemas of virtual tables are not stored, except that the query history has tables in one.
             return privilege == Privilege.USAGE;
         }
-        return isOpenSchema(schema) || isGranted(attributes, privilege);
+        return !isRefusedAsReadOnly(schema, privilege) && (isOpenSchema(schema) || isGranted(attributes, privilege));
     }
 
     public void requirePrivilege(Relation relation, Privilege privilege) {
@@ -98,7 +103,7 @@ public record AccessControl(
     }
 
     public boolean hasLocationPrivilege(Location location, Privilege privilege) {
-        return isGranted(location.attributes(), privilege);
+        return !isRefusedAsReadOnly("", privilege) && isGranted(location.attributes(), privilege);
     }
 
     public boolean isOwner(Relation relation) {
@@ -110,6 +115,30 @@ public record AccessControl(
         if (!isOwner(relation)) {
             throw createError("must be owner of " + describeRelation(relation));
         }
+        if (!ReadOnlyRules.isTemporary(relation)) {
+            requireWriteAccess();
+        }
+    }
+
+    public boolean isReadOnly() {
+        return Grantees.fromCatalog(catalog).isReadOnly(identity.userName());
+    }
+
+    public void requireWriteAccess() {
+        if (isReadOnly()) {
+            throw createError("permission denied, because user \"%s\" is read-only".formatted(identity.userName()));
+        }
+    }
+
+    private boolean isRefusedAsReadOnly(String schema, Privilege privilege) {
+        return ReadOnlyRules.isWritePrivilege(privilege) && !ReadOnlyRules.isTemporarySchema(schema) && isReadOnly();
+    }
+
+    /** Returns whether this identity acts for the team {@code name}, or has the privileges of the user or role {@code name}. */
+    public boolean hasRole(String name) {
+        return identity.canActFor(name)
+                || Iterables.contains(
+                        Grantees.fromCatalog(catalog).listUsersAndRoles(identity.team(), identity.userName()), name);
     }
 
     public boolean canCreateAnySchema() {
@@ -141,7 +170,7 @@ public record AccessControl(
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     "team \"%s\" does not exist".formatted(team),
-                    "Objects and privileges belong to teams, not to users.");
+                    "Objects belong to teams, not to users or roles.");
         }
     }
 
@@ -162,11 +191,7 @@ public record AccessControl(
     /** Returns the privileges with which {@code view} reads its relations. */
     public AccessControl createOwnerAccess(ViewDefinition view) {
         String owner = getAttributes(view).owner();
-        return new AccessControl(
-                new Identity(owner, 0, owner, owner.equals(User.ADMINISTRATOR_NAME)),
-                catalog,
-                snapshotAttributes,
-                isLocalCluster);
+        return new AccessControl(Identity.fromTeam(owner), catalog, snapshotAttributes, isLocalCluster);
     }
 
     private void requireOwnerCanRead(ViewDefinition view, Set<Long> checkedViewIds) {
@@ -196,7 +221,9 @@ public record AccessControl(
     }
 
     private boolean isGranted(ObjectAttributes attributes, Privilege privilege) {
-        return identity.isAdministrator() || attributes.hasPrivilege(identity.team(), privilege);
+        return identity.isAdministrator()
+                || Grantees.fromCatalog(catalog)
+                        .hasPrivilege(attributes, identity.team(), identity.userName(), privilege);
     }
 
     private ObjectAttributes getAttributes(Relation relation) {
@@ -222,7 +249,9 @@ public record AccessControl(
         return new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
                 "permission denied for " + objectDescription,
-                "Team \"%s\" lacks the %s privilege on it.".formatted(identity.team(), privilege));
+                ReadOnlyRules.isWritePrivilege(privilege) && isReadOnly()
+                        ? "User \"%s\" is read-only.".formatted(identity.userName())
+                        : "Team \"%s\" lacks the %s privilege on it.".formatted(identity.team(), privilege));
     }
 
     private static SqlException createError(String message) {

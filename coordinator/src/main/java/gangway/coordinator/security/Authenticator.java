@@ -15,10 +15,14 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
 import gangway.coordinator.audit.AuditReporter;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.signon.ExternalIdentity;
+import gangway.coordinator.signon.LdapDirectory;
+import gangway.coordinator.signon.SignOnProviders;
 import gangway.node.credentials.Credentials;
 import java.net.InetAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,7 +31,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks passwords and maps users to teams. Thread-safe.
+ * Checks passwords and tokens, and maps users to teams. Thread-safe.
  *
  * <p>A node without credentials listens only on loopback and trusts the user name. There, a name that was never
  * created with {@code CREATE USER} belongs to the team of the same name.
@@ -36,16 +40,23 @@ public final class Authenticator {
 
     static final int MAX_NAME_BYTES = 63;
 
+    private static final String NO_TEAM = "is in no group that is mapped to a team";
     private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(30);
 
     private final ControlPlane controlPlane;
     private final AuditReporter reporter;
+    private final SignOnProviders providers;
     private final @Nullable String initialAdministratorVerifier;
     private final @Nullable Credentials credentials;
     private final LoginLimiter limiter = new LoginLimiter(Ticker.systemTicker());
     private final PasswordChecker passwords = new PasswordChecker(limiter, ScramVerifier::matchesPassword);
 
-    public Authenticator(ControlPlane controlPlane, @Nullable Credentials credentials, AuditReporter reporter) {
+    public Authenticator(
+            ControlPlane controlPlane,
+            @Nullable Credentials credentials,
+            AuditReporter reporter,
+            SignOnProviders providers) {
+        this.providers = providers;
         this.reporter = reporter;
         this.controlPlane = controlPlane;
         this.credentials = credentials;
@@ -63,25 +74,105 @@ public final class Authenticator {
      * Authenticates a client that sent its password, as HTTP clients do. Blocks, and throws 28P01 on a mismatch. The
      * identity's team may not exist yet.
      */
-    public Identity authenticate(String userName, String password, InetAddress clientAddress) {
-        return recordLogin(
-                userName,
-                clientAddress,
-                /* isRequest= */ true,
-                () -> verifyPassword(userName, password, clientAddress));
+    public Identity authenticate(String userName, String password, InetAddress clientAddress, boolean isRequest) {
+        LoginAttempt attempt = new LoginAttempt(userName, clientAddress, isRequest);
+        if (needsProvider(userName) && providers.isToken(password)) {
+            return recordLogin(attempt, "oidc", () -> {
+                ExternalIdentity external = requireNonNull(providers.tokens()).verifyToken(password);
+                if (!external.userName().equals(userName)) {
+                    throw new SqlException(
+                            SqlState.INVALID_PASSWORD,
+                            "token authentication failed: the token is for user \"%s\"".formatted(external.userName()));
+                }
+                return signOn(external);
+            });
+        }
+        LdapDirectory directory = providers.directory();
+        if (directory != null && needsProvider(userName)) {
+            return recordLogin(attempt, "ldap", () -> {
+                checkUserName(userName);
+                return signOn(passwords.limitAttempt(
+                        userName, clientAddress, () -> directory.authenticate(userName, password, isRequest)));
+            });
+        }
+        return recordLocalLogin(attempt, () -> verifyPassword(userName, password, clientAddress));
     }
 
-    /** Runs {@code login}, and adds its outcome to the login history. An HTTP client logs in with each request. */
-    public Identity recordLogin(
-            String userName, InetAddress clientAddress, boolean isRequest, Supplier<Identity> login) {
-        String method = isPasswordRequired() ? "password" : "trust";
+    /** Authenticates an HTTP request with a bearer token, which names its user. */
+    public Identity authenticateToken(String token, InetAddress clientAddress) {
+        return recordLogin(new LoginAttempt("", clientAddress, /* isRequest= */ true), "oidc", () -> {
+            if (!providers.isToken(token)) {
+                throw new SqlException(
+                        SqlState.INVALID_PASSWORD,
+                        "token authentication failed: the token is not a JWT, or the coordinator has no --oidc-issuer");
+            }
+            return signOn(requireNonNull(providers.tokens()).verifyToken(token));
+        });
+    }
+
+    /** Returns whether a provider decides about {@code userName}. The name of a local user or a role never reaches one. */
+    public boolean needsProvider(String userName) {
+        if (providers.isEmpty()) {
+            return false;
+        }
+        // The login of a known external user synchronizes the catalog afterwards, and checks the user's kind again.
+        User user = findUser(controlPlane.getCatalog(), userName);
+        if (user == null || !user.isExternal()) {
+            user = findUser(fetchCatalog(), userName);
+        }
+        return user == null || user.isExternal();
+    }
+
+    /** Stores the groups of {@code external} that some role is for, so that later changes of the roles reach its open connections. */
+    private Identity signOn(ExternalIdentity external) {
+        String userName = external.userName();
+        checkUserName(userName);
+        Catalog catalog = fetchCatalog();
+        User user = findUser(catalog, userName);
+        if (user != null && !user.isExternal()) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "\"%s\" is the name of a local user or a role".formatted(userName));
+        }
+        List<User> roles = catalog.users().values().stream()
+                .filter(role ->
+                        role.isRole() && !Collections.disjoint(role.access().groups(), external.groups()))
+                .toList();
+        List<String> groups = roles.stream()
+                .flatMap(role -> role.access().groups().stream())
+                .filter(external.groups()::contains)
+                .distinct()
+                .sorted()
+                .toList();
+        if (user == null && roles.stream().allMatch(role -> role.teams().isEmpty())) {
+            throw createRefusal("user", userName, NO_TEAM);
+        }
+        if (user == null || !user.access().groups().equals(groups)) {
+            CatalogChange change = new CatalogChange.RecordSignOn(userName, controlPlane.allocateObjectId(), groups);
+            catalog = awaitManagers(controlPlane.commitTransaction(List.of(change), List.of()));
+        }
+        return selectRole(catalog, requireUser(catalog, userName), null);
+    }
+
+    /** {@code isRequest} tells whether the client logs in with each request, as HTTP clients do. */
+    public record LoginAttempt(String userName, InetAddress clientAddress, boolean isRequest) {}
+
+    /** Runs {@code login}, which involves no provider, and adds its outcome to the login history. */
+    public Identity recordLocalLogin(LoginAttempt attempt, Supplier<Identity> login) {
+        return recordLogin(attempt, isPasswordRequired() ? "password" : "trust", login);
+    }
+
+    private Identity recordLogin(LoginAttempt attempt, String method, Supplier<Identity> login) {
         try {
             Identity identity = login.get();
-            reporter.reportLogin(identity.toActor(clientAddress), method, null, isRequest);
+            reporter.reportLogin(identity.toActor(attempt.clientAddress()), method, null, attempt.isRequest());
             return identity;
         } catch (SqlException exception) {
             reporter.reportLogin(
-                    describeFailedLogin(userName).toActor(clientAddress), method, exception.getState(), isRequest);
+                    describeFailedLogin(attempt.userName()).toActor(attempt.clientAddress()),
+                    method,
+                    exception.getState(),
+                    attempt.isRequest());
             throw exception;
         }
     }
@@ -89,13 +180,9 @@ public final class Authenticator {
     /** The default team of a known user sees the failure. */
     private Identity describeFailedLogin(String userName) {
         User user = findUser(controlPlane.getCatalog(), userName);
-        return user == null
-                        || !controlPlane
-                                .getCatalog()
-                                .teams()
-                                .containsKey(user.teams().getFirst())
+        return user == null || !controlPlane.getCatalog().teams().containsKey(user.getDefaultTeam())
                 ? new Identity(Ascii.truncate(userName, MAX_NAME_BYTES + 1, "..."), 0, "", true)
-                : new Identity(user.name(), user.id(), user.teams().getFirst(), user.isAdministrator());
+                : Identity.fromUser(user);
     }
 
     private Identity verifyPassword(String userName, String password, InetAddress clientAddress) {
@@ -118,6 +205,7 @@ public final class Authenticator {
     public void checkLastKnownPassword(String userName, String password, InetAddress clientAddress) {
         awaitManagers(controlPlane.getRegistration());
         passwords.checkPassword(userName, clientAddress, getVerifier(controlPlane.getCatalog(), userName), password);
+        checkLoginAllowed(requireUser(controlPlane.getCatalog(), userName));
     }
 
     public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
@@ -144,14 +232,19 @@ public final class Authenticator {
         }
     }
 
-    private Identity findIdentity(String userName) {
+    private static void checkUserName(String userName) {
         if (userName.isEmpty()
+                || userName.contains("\0")
                 || userName.getBytes(UTF_8).length > MAX_NAME_BYTES
                 || userName.equals(ObjectAttributes.PUBLIC)) {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "user name must have 1 to %s bytes, and must not be \"public\"".formatted(MAX_NAME_BYTES));
         }
+    }
+
+    private Identity findIdentity(String userName) {
+        checkUserName(userName);
         awaitManagers(controlPlane.getRegistration());
         Catalog catalog = controlPlane.getCatalog();
         // A password check has synchronized the catalog already. Without one, the replica may have an earlier user of
@@ -188,13 +281,34 @@ public final class Authenticator {
         return user;
     }
 
+    private static void checkLoginAllowed(User user) {
+        Long validUntilMicros = user.access().validUntilMicros();
+        String refusal = !user.canLogIn()
+                ? "is not permitted to log in"
+                : validUntilMicros != null && validUntilMicros / 1000 <= System.currentTimeMillis()
+                        ? "has expired"
+                        : user.teams().isEmpty() ? NO_TEAM : null;
+        if (refusal != null) {
+            throw createRefusal(user.isRole() ? "role" : "user", user.name(), refusal);
+        }
+    }
+
+    private static SqlException createRefusal(String kind, String name, String reason) {
+        return new SqlException(
+                SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "%s \"%s\" %s".formatted(kind, name, reason));
+    }
+
     private static Identity selectRole(Catalog catalog, User user, @Nullable String role) {
+        checkLoginAllowed(user);
         // The user's own name resets the role, unless it is also the name of one of the user's other teams.
         if (role == null || (role.equals(user.name()) && user.teams().indexOf(role) < 1)) {
             return createIdentity(user, user.teams().getFirst(), user.isAdministrator());
         }
         if (!catalog.teams().containsKey(role)) {
-            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "team \"%s\" does not exist".formatted(role));
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "team \"%s\" does not exist".formatted(role),
+                    "SET ROLE selects a team. The privileges of a user's roles apply without it.");
         }
         if (!user.isAdministrator() && !user.teams().contains(role)) {
             throw new SqlException(

@@ -2,6 +2,7 @@ package gangway.coordinator.security;
 
 import com.google.common.net.InetAddresses;
 import gangway.control.audit.Actor;
+import gangway.control.catalog.User;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
 import java.net.InetAddress;
@@ -12,6 +13,15 @@ import java.net.InetAddress;
  * @param team the team whose threads and privileges the user's statements use
  */
 public record Identity(String userName, long userId, String team, boolean isAdministrator) {
+    /** Returns the privileges of {@code team} alone, without those of any user. */
+    public static Identity fromTeam(String team) {
+        return new Identity("", 0, team, team.equals(User.ADMINISTRATOR_NAME));
+    }
+
+    public static Identity fromUser(User user) {
+        return new Identity(user.name(), user.id(), user.getDefaultTeam(), user.isAdministrator());
+    }
+
     public static Identity fromRequest(QueryRequest request) {
         return new Identity(request.userName(), request.userId(), request.team(), request.isPrivileged());
     }

@@ -1,6 +1,7 @@
 package gangway.coordinator.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -19,6 +20,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the passwords that HTTP clients send with every request. Thread-safe.
@@ -60,17 +63,28 @@ final class PasswordChecker {
 
     /** Blocks, and throws like {@link LoginLimiter#checkAttempt}. */
     void checkPassword(String userName, InetAddress address, ScramVerifier verifier, String password) {
+        var _ = limitAttempt(userName, address, () -> {
+            HashCode match = matchHash.hashString(verifier.formatText() + password, UTF_8);
+            if (matches.getIfPresent(match) != null) {
+                return match;
+            }
+            if (!deriveAndCompare(address, verifier, password)) {
+                return null;
+            }
+            matches.put(match, true);
+            return match;
+        });
+    }
+
+    /** Returns the result of {@code check}, which is null for a wrong password. Throws like {@link LoginLimiter#checkAttempt}. */
+    <T> T limitAttempt(String userName, InetAddress address, Supplier<@Nullable T> check) {
         // A remembered match must not overtake the same client's wrong guesses, which would then escape the limit.
         Semaphore lock = acquireLock(new Client(userName, address));
         try {
             limiter.checkLockout(userName, address);
-            HashCode match = matchHash.hashString(verifier.formatText() + password, UTF_8);
-            boolean isCorrect = matches.getIfPresent(match) != null;
-            if (!isCorrect && deriveAndCompare(address, verifier, password)) {
-                matches.put(match, true);
-                isCorrect = true;
-            }
-            limiter.checkAttempt(userName, address, isCorrect);
+            T result = check.get();
+            limiter.checkAttempt(userName, address, result != null);
+            return requireNonNull(result);
         } finally {
             lock.release();
         }

@@ -1,12 +1,9 @@
 package gangway.coordinator.security;
 
-import com.google.common.collect.Lists;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SqlText;
 import gangway.sql.syntax.Statement;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,14 +12,6 @@ public final class StatementAuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(StatementAuditLog.class);
 
     private StatementAuditLog() {}
-
-    /** Returns the clauses of a statement about a user that determine its access, each with a leading space. */
-    public static String formatUserAccess(@Nullable Boolean isAdministrator, List<String> teams) {
-        String role = isAdministrator == null ? "" : isAdministrator ? " SUPERUSER" : " NOSUPERUSER";
-        return teams.isEmpty()
-                ? role
-                : role + " TEAM " + String.join(", ", Lists.transform(teams, SqlText::quoteIdentifier));
-    }
 
     /** Logs a client's statement. No erasure reaches a log, so the literals of one that can name rows' values are omitted. */
     public static void logStatement(Identity identity, Statement syntax, String sql) {

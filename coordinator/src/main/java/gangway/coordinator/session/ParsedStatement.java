@@ -4,7 +4,6 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.audit.RecordedText;
-import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionMemory;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.SqlParser;
@@ -59,9 +58,10 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax, Strin
             }
             String sql = switch (syntax) {
                 case AdministrationStatement.CreateUser create ->
-                    formatWithoutPassword("CREATE", create.name(), create.attributes());
+                    formatWithoutPassword(
+                            create.isRole() ? "CREATE ROLE" : "CREATE USER", create.name(), create.attributes());
                 case AdministrationStatement.AlterUser alter ->
-                    formatWithoutPassword("ALTER", alter.name(), alter.attributes());
+                    formatWithoutPassword("ALTER USER", alter.name(), alter.attributes());
                 case AdministrationStatement.EraseTickets _ -> SqlText.redactLiterals(text.text());
                 case null, default -> text.text();
             };
@@ -78,11 +78,7 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax, Strin
 
     private static String formatWithoutPassword(
             String verb, String userName, AdministrationStatement.UserAttributes attributes) {
-        return "%s USER %s%s ..."
-                .formatted(
-                        verb,
-                        SqlText.quoteIdentifier(userName),
-                        StatementAuditLog.formatUserAccess(attributes.isAdministrator(), attributes.teams()));
+        return "%s %s%s ...".formatted(verb, SqlText.quoteIdentifier(userName), attributes);
     }
 
     /** As in PostgreSQL, a syntax error fails a script before its first statement. Any other error waits for its turn. */

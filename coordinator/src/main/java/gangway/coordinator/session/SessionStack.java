@@ -9,6 +9,7 @@ import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.signon.SignOnProviders;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.system.SystemTables;
@@ -34,13 +35,14 @@ public record SessionStack(
             RpcEndpoint endpoint,
             @Nullable Credentials clientCredentials,
             ResultCache.Options cacheOptions,
-            boolean recordsHistory)
+            boolean recordsHistory,
+            SignOnProviders providers)
             throws IOException {
         Planner planner = new Planner();
         QueryService queries = new QueryService(config, endpoint, cacheOptions, recordsHistory);
         SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
         Authenticator authenticator =
-                new Authenticator(queries.getControlPlane(), clientCredentials, queries.getAuditReporter());
+                new Authenticator(queries.getControlPlane(), clientCredentials, queries.getAuditReporter(), providers);
         VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
                 Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
         SessionManager sessions = new SessionManager(

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogChange.Precondition;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Team;
@@ -16,6 +18,7 @@ import gangway.control.catalog.View;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.security.ReadOnlyRules;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -37,6 +40,7 @@ public final class Preconditions {
     private final Catalog committed;
     private final List<Precondition> preconditions = new ArrayList<>();
     private boolean needsTeam = true;
+    private boolean needsWriteAccess;
 
     /**
      * Creates an object for one change.
@@ -62,13 +66,18 @@ public final class Preconditions {
                         identity.userId(),
                         identity.userId() != 0 || catalog.users().containsKey(identity.userName()),
                         needsTeam ? identity.team() : null,
-                        needsTeam && identity.isAdministrator()))
+                        needsTeam && identity.isAdministrator(),
+                        needsWriteAccess))
                 .addAll(preconditions)
                 .build();
     }
 
     /** The switch has no default, so that a new kind of change does not compile until its conditions are stated. */
     Preconditions addChange(CatalogChange change) {
+        if (!ReadOnlyRules.isAllowed(change, catalog, identity)) {
+            access.requireWriteAccess();
+            needsWriteAccess = true;
+        }
         switch (change) {
             case CatalogChange.CreateSchema create -> {
                 requireSchemaCreation(create.name());
@@ -130,6 +139,10 @@ public final class Preconditions {
             case CatalogChange.AlterTeam alter -> requireTeam(alter.name());
             case CatalogChange.SetTeamPaused pause -> requireTeam(pause.name());
             case CatalogChange.AllowSchemaCreation allow -> requireTeam(allow.team());
+            case CatalogChange.ChangeTeamRole membership -> {
+                requireTeam(membership.team());
+                requireUser(membership.role());
+            }
             case CatalogChange.DropTeam(String name) -> requireTeam(name);
             case CatalogChange.CreateUser(User user) -> requireUserAndTeams(user);
             case CatalogChange.AlterUser(User user) -> requireUserAndTeams(user);
@@ -143,6 +156,7 @@ public final class Preconditions {
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.LayoutStep _,
                     CatalogChange.AuditChange _,
+                    CatalogChange.RecordSignOn _,
                     CatalogChange.TrimHistory _,
                     CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,
@@ -164,9 +178,11 @@ public final class Preconditions {
     }
 
     Preconditions addPrivileges(long relationId, Collection<Privilege> privileges) {
+        needsWriteAccess |= Iterables.any(privileges, ReadOnlyRules::isWritePrivilege)
+                && !ReadOnlyRules.isTemporary(catalog, relationId);
         if (!identity.isAdministrator()) {
             privileges.forEach(privilege -> preconditions.add(new CatalogChange.RequireRelationPrivilege(
-                    identity.team(), relationId, privilege, access.findOpenSchema())));
+                    identity.team(), relationId, privilege, access.findOpenSchema(), identity.userName())));
         }
         return this;
     }
@@ -174,6 +190,7 @@ public final class Preconditions {
     private void requireUserAndTeams(User user) {
         requireUser(user.name());
         user.teams().forEach(this::requireTeam);
+        user.access().roles().forEach(this::requireUser);
     }
 
     private void requireUser(String name) {
@@ -183,11 +200,19 @@ public final class Preconditions {
     private void requireNamedTeam(AttributeChange change) {
         switch (change) {
             case AttributeChange.SetOwner transfer -> requireTeam(transfer.owner());
-            case AttributeChange.GrantPrivileges grant -> requireTeam(grant.grantee());
-            case AttributeChange.RevokePrivileges revocation -> requireTeam(revocation.grantee());
+            case AttributeChange.GrantPrivileges grant -> requireGrantee(grant.grantee());
+            case AttributeChange.RevokePrivileges revocation -> requireGrantee(revocation.grantee());
             case AttributeChange.SetComment _,
                     AttributeChange.SetSequenceValue _,
                     AttributeChange.AdvanceSequence _ -> {}
+        }
+    }
+
+    private void requireGrantee(String grantee) {
+        if (Grantees.isUserKey(grantee)) {
+            requireUser(Grantees.getName(grantee));
+        } else {
+            requireTeam(grantee);
         }
     }
 
@@ -222,8 +247,8 @@ public final class Preconditions {
         requireTargetSchema(schema);
         if (getSchema(schema).owner().equals(owner)) {
             DefaultPrivileges.filterGrants(getSchema(schema), DefaultPrivileges.TABLE_PRIVILEGES)
-                    .forEach((grantee, privileges) -> privileges.forEach(privilege ->
-                            preconditions.add(new CatalogChange.RequireSchemaPrivilege(grantee, schema, privilege))));
+                    .forEach((grantee, privileges) -> privileges.forEach(privilege -> preconditions.add(
+                            new CatalogChange.RequireSchemaPrivilege(grantee, schema, privilege, null))));
         }
     }
 
@@ -237,7 +262,8 @@ public final class Preconditions {
     private void requireTargetSchema(String schema) {
         requireSchema(schema);
         if (!identity.isAdministrator() && !access.isOpenSchema(schema) && !CatalogView.isTemporarySchema(schema)) {
-            preconditions.add(new CatalogChange.RequireSchemaPrivilege(identity.team(), schema, Privilege.CREATE));
+            preconditions.add(new CatalogChange.RequireSchemaPrivilege(
+                    identity.team(), schema, Privilege.CREATE, identity.userName()));
         }
     }
 

@@ -1,5 +1,7 @@
 package gangway.coordinator.system;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import gangway.columnar.DataType;
@@ -320,6 +322,8 @@ public final class SystemTables {
                 .filter(table -> matchesSchema.test(table.name().schema())
                         && matchesName.test(table.name().name()))
                 .transformAndConcat(table -> listReplicas(catalog, table, access.hasPrivilege(table, Privilege.SELECT)))
+                .filter(row -> !AuditSchema.containsRelation(requireNonNull(row.table()))
+                        || !row.getState().equals("in_sync"))
                 .append(listRecoveringReplicasOfDroppedTables(catalog));
     }
 

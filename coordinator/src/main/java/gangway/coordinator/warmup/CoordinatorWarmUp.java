@@ -8,6 +8,7 @@ import gangway.coordinator.cache.ResultCache;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.pgwire.InProcessClient;
 import gangway.coordinator.session.SessionStack;
+import gangway.coordinator.signon.SignOnProviders;
 import gangway.node.NodeConfig;
 import gangway.node.idle.IdleThrottle;
 import gangway.plan.catalog.TableDefinition;
@@ -97,7 +98,12 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
         SessionStack coordinator = SessionStack.start(
-                config, endpoint, /* clientCredentials= */ null, ResultCache.Options.OFF, /* recordsHistory= */ false);
+                config,
+                endpoint,
+                /* clientCredentials= */ null,
+                ResultCache.Options.OFF,
+                /* recordsHistory= */ false,
+                SignOnProviders.NONE);
         resources.register(coordinator::close);
         ControlPlane controlPlane = coordinator.queries().getControlPlane();
         for (TableDefinition table : tables) {

@@ -1,6 +1,6 @@
 // The requests to the coordinator.
 
-/** @import { ClusterOverview, Identity, Point, QueryProfile, Team, Ticket } from "./types.js" */
+/** @import { ClusterOverview, Identity, Point, QueryProfile, ResultRow, Team, Ticket } from "./types.js" */
 
 /** A local cluster has no passwords, so the console names the user. With TLS the browser asks for credentials. */
 export const IS_LOCAL_CLUSTER = location.protocol === "http:";
@@ -94,3 +94,28 @@ export const setTicketPriority = (ticketId, priority) =>
 /** @type {(team: string, options: Record<string, string | boolean>) => Promise<Team>} */
 export const alterTeam = (team, options) =>
   sendRequest(formatPath("team", { team }), { method: "PATCH", body: JSON.stringify(options) });
+
+const QUERY_POLL_INTERVAL_MILLIS = 150;
+
+/**
+ * Runs a query under a ticket, and cancels it once `isNeeded` returns false.
+ *
+ * @param {string} sql
+ * @param {() => boolean} isNeeded
+ * @returns {Promise<ResultRow[]>}
+ */
+export async function runQuery(sql, isNeeded) {
+  /** @type {Ticket} */
+  let ticket = await sendRequest("/v1/queries", { method: "POST", body: JSON.stringify({ sql }) });
+  const path = `/v1/queries/${ticket.ticket_id}`;
+  while (ticket.finished_at === null) {
+    await new Promise((resolve) => setTimeout(resolve, QUERY_POLL_INTERVAL_MILLIS));
+    ticket = await (isNeeded() ? sendRequest(path) : cancelTicket(ticket.ticket_id));
+  }
+  if (ticket.error) {
+    throw new Error(ticket.error.message);
+  }
+  /** @type {{ columns: { name: string }[], rows: unknown[][] }} */
+  const { columns, rows } = await sendRequest(`${path}/result`);
+  return rows.map((row) => Object.fromEntries(columns.map(({ name }, index) => [name, String(row[index] ?? "")])));
+}

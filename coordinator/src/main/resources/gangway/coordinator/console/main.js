@@ -2,6 +2,7 @@
 
 /** @import { Identity, Page } from "./types.js" */
 import { ApiError, fetchIdentity, IS_LOCAL_CLUSTER, setLocalUser } from "./api.js";
+import { createHistoryPage, createUsagePage } from "./audit-pages.js";
 import { hideTooltip } from "./components.js";
 import { formatDuration } from "./format.js";
 import { createNodesPage } from "./nodes-page.js";
@@ -35,6 +36,10 @@ function createPage(fragment, identity) {
       return name ? createTeamPage(identity, name) : createTeamsPage(identity);
     case "queries":
       return name ? createQueryPage(name) : createTicketCard(null);
+    case "history":
+      return createHistoryPage();
+    case "usage":
+      return createUsagePage();
     case "nodes":
       return createNodesPage();
     default:

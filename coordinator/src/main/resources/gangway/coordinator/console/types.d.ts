@@ -164,3 +164,6 @@ export interface Column<Row> {
   className?: string;
   render(row: Row): Child | Child[];
 }
+
+/** A row of a query's result by column name. NULL is the empty string. */
+export type ResultRow = Record<string, string>;

@@ -1,5 +1,7 @@
 package gangway.sql.syntax;
 
+import com.google.common.collect.Lists;
+import gangway.expression.text.SqlQuoting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +16,65 @@ public sealed interface AdministrationStatement extends Statement {
 
     record DropTeam(String name, boolean ifExists) implements AdministrationStatement {}
 
-    record CreateUser(String name, UserAttributes attributes) implements AdministrationStatement {}
+    /** {@code isRole} tells whether it was written as {@code CREATE ROLE}. */
+    record CreateUser(String name, UserAttributes attributes, boolean isRole) implements AdministrationStatement {}
 
     record AlterUser(String name, UserAttributes attributes) implements AdministrationStatement {}
 
-    /** The attributes that were written: {@code PASSWORD}, {@code TEAM a, b} and {@code [NO]SUPERUSER}. */
+    /**
+     * The attributes of a user or role. Each is null or empty unless it was written.
+     *
+     * @param groups the names after {@code FOR GROUP}, or none for {@code NOGROUP}
+     */
     record UserAttributes(
             @Nullable String password,
             List<String> teams,
-            @Nullable Boolean isAdministrator) {
-        /** Omits the password. */
+            @Nullable Boolean isAdministrator,
+            @Nullable Boolean canLogIn,
+            @Nullable Boolean isReadOnly,
+            @Nullable String validUntil,
+            boolean isExternal,
+            @Nullable List<String> groups) {
+        public UserAttributes withoutPassword() {
+            return new UserAttributes(
+                    null, teams, isAdministrator, canLogIn, isReadOnly, validUntil, isExternal, groups);
+        }
+
+        public boolean hasOnlyPassword() {
+            return withoutPassword().equals(new UserAttributes(null, List.of(), null, null, null, null, false, null));
+        }
+
+        /** Returns the attributes but the password as SQL, each with a leading space. */
         @Override
         public String toString() {
-            return "UserAttributes[teams=" + teams + ", isAdministrator=" + isAdministrator + "]";
+            return formatFlag(isAdministrator, " SUPERUSER", " NOSUPERUSER")
+                    + (teams.isEmpty()
+                            ? ""
+                            : " TEAM " + String.join(", ", Lists.transform(teams, SqlText::quoteIdentifier)))
+                    + formatFlag(canLogIn, " LOGIN", " NOLOGIN")
+                    + formatFlag(isReadOnly, " READ ONLY", " READ WRITE")
+                    + (validUntil == null ? "" : " VALID UNTIL " + SqlQuoting.quoteLiteral(validUntil))
+                    + (isExternal ? " EXTERNAL" : "")
+                    + (groups == null
+                            ? ""
+                            : groups.isEmpty()
+                                    ? " NOGROUP"
+                                    : " FOR GROUP "
+                                            + String.join(", ", Lists.transform(groups, SqlQuoting::quoteLiteral)));
         }
+
+        private static String formatFlag(@Nullable Boolean flag, String trueText, String falseText) {
+            return flag == null ? "" : flag ? trueText : falseText;
+        }
+    }
+
+    /** A name after {@code TO} or {@code FROM}, and the keyword before it. */
+    record Grantee(String name, GranteeKind kind) {}
+
+    enum GranteeKind {
+        UNSPECIFIED,
+        TEAM,
+        USER
     }
 
     record DropUser(String name, boolean ifExists) implements AdministrationStatement {}
@@ -43,14 +90,14 @@ public sealed interface AdministrationStatement extends Statement {
             PrivilegeTarget target,
             List<ObjectName> objects,
             List<SchemaStatement.FunctionName> functions,
-            List<String> grantees)
+            List<Grantee> grantees)
             implements AdministrationStatement {
         ChangePrivileges(
                 boolean isGrant,
                 List<String> privileges,
                 PrivilegeTarget target,
                 List<ObjectName> objects,
-                List<String> grantees) {
+                List<Grantee> grantees) {
             this(isGrant, privileges, target, objects, List.of(), grantees);
         }
     }
@@ -68,8 +115,8 @@ public sealed interface AdministrationStatement extends Statement {
         FUTURE_TABLES_IN_SCHEMA
     }
 
-    /** {@code GRANT team TO user} or {@code REVOKE team FROM user}. */
-    record ChangeMembership(boolean isGrant, List<String> teams, List<String> users)
+    /** {@code GRANT} or {@code REVOKE} of the teams and roles {@code names}. */
+    record ChangeMembership(boolean isGrant, List<String> names, List<Grantee> members)
             implements AdministrationStatement {}
 
     record CreateLocation(String name, String url, String profile) implements AdministrationStatement {}

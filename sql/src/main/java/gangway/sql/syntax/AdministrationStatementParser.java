@@ -1,5 +1,7 @@
 package gangway.sql.syntax;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import gangway.sql.syntax.AdministrationStatement.AlterDefaultPrivileges;
 import gangway.sql.syntax.AdministrationStatement.AlterTeam;
 import gangway.sql.syntax.AdministrationStatement.AlterUser;
@@ -49,8 +51,9 @@ final class AdministrationStatementParser {
             tokens.expect("profile");
             return new AdministrationStatement.CreateLocation(name, url, tokens.parseString());
         }
-        if (tokens.expectAny("team", "user").equals("user")) {
-            return new CreateUser(tokens.parseIdentifier(), parseUserAttributes());
+        String objectKind = tokens.expectAny("team", "user", "role");
+        if (!objectKind.equals("team")) {
+            return new CreateUser(tokens.parseIdentifier(), parseUserAttributes(), objectKind.equals("role"));
         }
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         return new CreateTeam(
@@ -70,14 +73,15 @@ final class AdministrationStatementParser {
         }
         String objectKind = tokens.next().value();
         String name = tokens.parseIdentifier();
-        if (objectKind.equals("user") && tokens.isAtAny("set", "reset")) {
+        boolean isUser = objectKind.equals("user") || objectKind.equals("role");
+        if (isUser && tokens.isAtAny("set", "reset")) {
             SessionStatement change = new SessionStatementParser(tokens, new QueryParser(tokens)).parseStatement();
             if (change instanceof SessionStatement.SetTransaction) {
                 throw tokens.createSyntaxError();
             }
             return new AdministrationStatement.AlterUserSetting(name, change);
         }
-        if (objectKind.equals("user")) {
+        if (isUser) {
             return new AlterUser(name, parseUserAttributes());
         }
         if (objectKind.equals("node")) {
@@ -109,16 +113,38 @@ final class AdministrationStatementParser {
         String password = null;
         List<String> teams = List.of();
         Boolean isAdministrator = null;
+        Boolean canLogIn = null;
+        Boolean isReadOnly = null;
+        String validUntil = null;
+        boolean isExternal = false;
+        List<String> groups = null;
         while (!tokens.isAtStatementEnd()) {
             if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.parseString();
             } else if (tokens.accept("team")) {
                 teams = tokens.parseList(tokens::parseIdentifier);
-            } else if (!tokens.accept("login")) {
+            } else if (tokens.isAtAny("login", "nologin")) {
+                canLogIn = tokens.next().matches("login");
+            } else if (tokens.accept("read")) {
+                isReadOnly = tokens.expectAny("only", "write").equals("only");
+            } else if (tokens.accept("valid", "until")) {
+                validUntil = tokens.parseString();
+            } else if (tokens.accept("external")) {
+                isExternal = true;
+            } else if (tokens.accept("for", "group")) {
+                groups = tokens.parseList(tokens::parseString);
+            } else if (tokens.accept("nogroup")) {
+                groups = List.of();
+            } else if (tokens.isAtAny(
+                    "createdb", "createrole", "noinherit", "replication", "bypassrls", "connection", "in", "rename")) {
+                throw tokens.createUnsupported(
+                        "the role option " + Ascii.toUpperCase(tokens.peek().value()));
+            } else if (!tokens.acceptAny("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls")) {
                 isAdministrator = tokens.expectAny("superuser", "nosuperuser").equals("superuser");
             }
         }
-        return new UserAttributes(password, teams, isAdministrator);
+        return new UserAttributes(
+                password, teams, isAdministrator, canLogIn, isReadOnly, validUntil, isExternal, groups);
     }
 
     private AdministrationStatement parseCancel() {
@@ -145,7 +171,9 @@ final class AdministrationStatementParser {
             if (!names.equals(List.of("create"))) {
                 throw tokens.createUnsupported("a database privilege other than CREATE");
             }
-            return new AdministrationStatement.ChangeSchemaCreation(isGrant, parseGrantees(isGrant));
+            return new AdministrationStatement.ChangeSchemaCreation(
+                    isGrant,
+                    List.copyOf(Lists.transform(parseGrantees(isGrant), AdministrationStatement.Grantee::name)));
         }
         if (tokens.isAt("function") && tokens.peek(1).isIdentifier()) {
             tokens.expect("function");
@@ -195,9 +223,24 @@ final class AdministrationStatementParser {
         return tokens.accept("all", "privileges") ? List.of("all") : tokens.parseList(tokens::parseLabel);
     }
 
-    private List<String> parseGrantees(boolean isGrant) {
+    private AdministrationStatement.Grantee parseGrantee() {
+        // A team can be named "team" or "role".
+        String following = tokens.peek(1).getSyntax();
+        boolean hasKeyword = tokens.isAtAny("team", "user", "role")
+                && !tokens.peek(1).value().isEmpty()
+                && !Set.of(",", ";", "with").contains(following);
+        AdministrationStatement.GranteeKind kind = !hasKeyword
+                ? AdministrationStatement.GranteeKind.UNSPECIFIED
+                : tokens.next().matches("team")
+                        ? AdministrationStatement.GranteeKind.TEAM
+                        : AdministrationStatement.GranteeKind.USER;
+        return new AdministrationStatement.Grantee(tokens.parseIdentifier(), kind);
+    }
+
+    private List<AdministrationStatement.Grantee> parseGrantees(boolean isGrant) {
         tokens.expect(isGrant ? "to" : "from");
-        List<String> grantees = tokens.parseList(tokens::parseIdentifier);
+        List<AdministrationStatement.Grantee> grantees = tokens.parseList(this::parseGrantee);
+        tokens.rejectFeature("with", "admin", "option");
         tokens.rejectFeature("with", "grant", "option");
         return grantees;
     }

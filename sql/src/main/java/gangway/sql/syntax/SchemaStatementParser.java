@@ -42,7 +42,6 @@ final class SchemaStatementParser {
             "policy",
             "procedure",
             "publication",
-            "role",
             "rule",
             "sequence",
             "server",

@@ -56,7 +56,7 @@ public final class SqlParser {
         String keyword = tokens.peek().getSyntax();
         return switch (keyword) {
             case "create", "alter", "drop" ->
-                Set.of("team", "user", "node").contains(tokens.peek(1).getSyntax())
+                Set.of("team", "user", "role", "node").contains(tokens.peek(1).getSyntax())
                                 || (!keyword.equals("alter") && tokens.peek(1).matches("location"))
                                 || tokens.isAt("alter", "ticket")
                                 || tokens.isAt("alter", "cluster")

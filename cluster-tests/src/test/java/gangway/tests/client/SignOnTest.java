@@ -1,0 +1,271 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ObjectArrays;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.unboundid.ldap.sdk.ModificationType;
+import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.PostgresServer;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logs in with LDAP passwords and OIDC tokens, through JDBC, psql, HTTP and the console. */
+final class SignOnTest {
+    private static final String PASSWORD = SignOnServers.LDAP_PASSWORD;
+
+    @TempDir
+    static Path directory;
+
+    private static SignOnServers servers;
+    private static SecureCluster cluster;
+    private static SqlClient admin;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        servers = new SignOnServers(directory);
+        servers.addUser("ana", "fin-analysts", "cafeteria");
+        cluster = new SecureCluster(directory);
+        admin = cluster.startNodes(Iterables.toArray(
+                Iterables.concat(servers.listCoordinatorOptions(), List.of("--query-history-retention", "1 day")),
+                Object.class));
+        admin.execute(
+                "CREATE TEAM finance",
+                "CREATE TEAM sales",
+                "CREATE ROLE analysts FOR GROUP 'fin-analysts' TEAM finance",
+                "CREATE ROLE sellers FOR GROUP 'sellers' TEAM sales",
+                "CREATE ROLE viewers FOR GROUP 'viewers' READ ONLY",
+                "CREATE SCHEMA ledger AUTHORIZATION finance",
+                "CREATE TABLE public.rates AS SELECT 7 AS rate",
+                "GRANT SELECT, INSERT ON public.rates TO analysts, sellers");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+        servers.close();
+    }
+
+    private static SqlClient connect(String user, String password) throws SQLException {
+        return cluster.connect(user, password, "verify-full");
+    }
+
+    private static void assertRefused(String expectedState, String user, String password) {
+        SqlClient.assertSqlState(expectedState, () -> connect(user, password).close());
+    }
+
+    private static int submitQuery(String authorization) throws Exception {
+        return cluster.sendRequest(authorization, "POST", "/v1/queries", "{\"sql\": \"TABLE rates\"}")
+                .statusCode();
+    }
+
+    @Test
+    void logsInThroughEveryInterface() throws Exception {
+        String[] groups = Stream.concat(
+                        Stream.of("sellers"),
+                        IntStream.range(0, 200).mapToObj(_ -> UUID.randomUUID().toString()))
+                .toArray(String[]::new);
+        String token = servers.createToken("sam", groups);
+        for (Map.Entry<String, String> login :
+                Map.of("ana", PASSWORD, "sam", token).entrySet()) {
+            try (SqlClient client = connect(login.getKey(), login.getValue())) {
+                client.assertRows("SELECT session_user, rate FROM rates", login.getKey() + "|7");
+                client.execute("SELECT '<img src=x> of %s' FROM rates".formatted(login.getKey()));
+            }
+            ProcessBuilder psql = new ProcessBuilder(
+                    PostgresServer.findProgramDirectory().resolve("psql").toString(),
+                    "-XAtc",
+                    "TABLE rates",
+                    "postgresql://%s@127.0.0.1:%s/gangway?sslmode=require"
+                            .formatted(login.getKey(), cluster.ports.getBasePort()));
+            psql.environment().put("PGPASSWORD", login.getValue());
+            assertThat(GangwayCommand.runProcess(psql).requireSuccess()).isEqualTo("7\n");
+            assertThat(submitQuery(SecureCluster.formatBasicAuthorization(login.getKey(), login.getValue())))
+                    .isEqualTo(202);
+        }
+        assertThat(submitQuery("Bearer " + token)).isEqualTo(202);
+        admin.waitForRows(
+                "SELECT DISTINCT user_name, team, method FROM gangway.login_history WHERE succeeded AND user_name IN ('ana', 'sam') ORDER BY 1",
+                "ana|finance|ldap",
+                "sam|sales|oidc");
+        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE sql LIKE 'SELECT ''<img%'", "2");
+        BrowserTests.assertPasses(
+                "sign-on.test.js",
+                Map.of("CONSOLE_URL", cluster.getHttpUrl(), "LDAP_PASSWORD", PASSWORD, "OIDC_TOKEN", token));
+        assertThat(Files.readString(directory.resolve("coordinator.log"))).doesNotContain(PASSWORD, token);
+    }
+
+    @Test
+    void refusesInvalidTokens() throws Exception {
+        SignedJWT symmetric = new SignedJWT(
+                new JWSHeader(JWSAlgorithm.HS256),
+                servers.createClaims("tom", "sellers").build());
+        symmetric.sign(new MACSigner(servers.key.toPublicKey().getEncoded()));
+        Map<String, String> tokensByDefect = Map.of(
+                "expired",
+                        SignOnServers.signToken(
+                                servers.createClaims("tom", "sellers")
+                                        .claim("exp", Instant.now().getEpochSecond() - 2),
+                                servers.key),
+                "no expiry",
+                        SignOnServers.signToken(
+                                servers.createClaims("tom", "sellers").claim("exp", null), servers.key),
+                "audience",
+                        SignOnServers.signToken(
+                                servers.createClaims("tom", "sellers").audience("other"), servers.key),
+                "issuer",
+                        SignOnServers.signToken(
+                                servers.createClaims("tom", "sellers").issuer("http://localhost:1"), servers.key),
+                "key", SignOnServers.signToken(servers.createClaims("tom", "sellers"), SignOnServers.createKey()),
+                "unsigned", new PlainJWT(servers.createClaims("tom", "sellers").build()).serialize(),
+                "symmetric", symmetric.serialize());
+        int searchCount = servers.searchCount.get();
+        for (Map.Entry<String, String> token : tokensByDefect.entrySet()) {
+            assertRefused("28P01", "tom", token.getValue());
+            assertThat(submitQuery("Bearer " + token.getValue()))
+                    .as(token.getKey())
+                    .isEqualTo(401);
+        }
+        assertRefused("28P01", "ana", servers.createToken("tom", "sellers"));
+        assertThat(servers.searchCount).as("no token reaches the directory").hasValue(searchCount);
+        assertRefused("28000", "johndoe", servers.requestToken());
+        assertRefused("28P01", "admin", servers.createToken("admin", "sellers"));
+        for (String name : List.of("admin", "sellers", "public", "\0sellers", "")) {
+            assertThat(submitQuery("Bearer " + servers.createToken(name, "sellers")))
+                    .as(name)
+                    .isEqualTo(401);
+        }
+        admin.assertRows("SELECT count(*) FROM pg_roles WHERE rolname IN ('tom', 'johndoe')", "0");
+        connect("tom", servers.createToken("tom", "sellers")).close();
+    }
+
+    @Test
+    void refusesInvalidDirectoryLogins() throws Exception {
+        servers.addUser("lea", "sellers");
+        servers.addUser("admin", "sellers");
+        servers.addUser("guest", "cafeteria");
+        assertRefused("28P01", "lea", "wrong");
+        assertThat(submitQuery(SecureCluster.formatBasicAuthorization("lea", "")))
+                .isEqualTo(401);
+        for (String name : List.of("LEA", "lea ", "le*", "lea)(uid=*", "nobody", "admin")) {
+            assertRefused("28P01", name, PASSWORD);
+        }
+        assertRefused("28000", "guest", PASSWORD);
+        SqlClient.assertSqlState("28000", () -> cluster.connect("lea", PASSWORD, "disable"));
+        try (SqlClient lea = connect("lea", PASSWORD)) {
+            lea.assertError("22023", "ALTER USER lea PASSWORD 'outlasts the directory'");
+        }
+        admin.execute("ALTER USER lea NOLOGIN");
+        assertRefused("28000", "lea", PASSWORD);
+    }
+
+    @Test
+    void changesOfGroupsAndRolesReachOpenConnections() throws Exception {
+        servers.addUser("max", "fin-analysts", "temps", "viewers");
+        admin.execute("CREATE ROLE temporary_sellers FOR GROUP 'temps' TEAM sales");
+        try (SqlClient max = connect("max", PASSWORD)) {
+            max.assertError("42501", "CREATE TABLE ledger.notes (id int)");
+            servers.changeMembership(ModificationType.DELETE, "max", "viewers");
+            connect("max", PASSWORD).close();
+            max.execute("CREATE TABLE ledger.notes (id int)", "SET ROLE sales", "TABLE rates");
+
+            admin.execute("DROP ROLE temporary_sellers");
+            max.assertError("42501", "TABLE rates");
+            max.execute("RESET ROLE", "TABLE rates");
+
+            servers.changeMembership(ModificationType.DELETE, "max", "fin-analysts");
+            assertRefused("28000", "max", PASSWORD);
+            max.assertError("28000", "TABLE rates");
+        }
+    }
+
+    @Test
+    void localUserBecomesExternal() throws Exception {
+        servers.addUser("kim", "sellers");
+        admin.execute("CREATE USER kim PASSWORD 'local' TEAM finance");
+        assertRefused("28P01", "kim", PASSWORD);
+        admin.execute("ALTER USER kim EXTERNAL");
+        assertRefused("28P01", "kim", "local");
+        try (SqlClient kim = connect("kim", PASSWORD)) {
+            kim.assertError("42501", "SET ROLE finance");
+        }
+    }
+
+    @Test
+    void hungDirectoryRefusesOnlyItsOwnLogins() throws Exception {
+        servers.addUser("joe", "sellers");
+        try (SqlClient open = connect("joe", PASSWORD)) {
+            servers.searchGate.writeLock().lock();
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                List<Future<?>> logins = IntStream.range(0, 50)
+                        .<Future<?>>mapToObj(
+                                index -> executor.submit(() -> assertRefused("57P03", "user" + index, PASSWORD)))
+                        .toList();
+                cluster.connectAsAdministrator().close();
+                connect("tim", servers.createToken("tim", "sellers")).close();
+                open.execute("TABLE rates");
+                for (Future<?> login : logins) {
+                    login.get();
+                }
+            } finally {
+                servers.searchGate.writeLock().unlock();
+            }
+        }
+        TestCluster.waitUntilAsserted(() -> assertThatNoException()
+                .isThrownBy(() -> connect("joe", PASSWORD).close()));
+    }
+
+    @Test
+    void stoppedProviderLeavesTheKeysThatAreKnown() throws Exception {
+        connect("uma", servers.createToken("uma", "sellers")).close();
+        String rotatedToken = SignOnServers.signToken(
+                servers.createClaims("uma", "sellers"),
+                new RSAKey.Builder(SignOnServers.createKey()).keyID("next").build());
+        servers.stopProvider();
+        try {
+            TestCluster.waitUntilAsserted(() -> assertRefused("57P03", "uma", rotatedToken));
+            assertThat(submitQuery("Bearer " + rotatedToken)).isEqualTo(503);
+            connect("uma", servers.createToken("uma", "sellers")).close();
+        } finally {
+            servers.startProvider();
+        }
+    }
+
+    @Test
+    void refusesOptionsThatWouldExposePasswords() {
+        Object[] common = {
+            "coordinator",
+            "--data-directory",
+            directory.resolve("unused"),
+            "--managers",
+            "127.0.0.1:" + (cluster.ports.getBasePort() + 2)
+        };
+        assertThat(GangwayCommand.runGangway(ObjectArrays.concat(
+                                common, servers.listCoordinatorOptions().toArray(), Object.class))
+                        .output())
+                .contains("need --credentials");
+    }
+}

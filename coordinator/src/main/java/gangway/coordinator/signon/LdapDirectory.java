@@ -1,0 +1,209 @@
+package gangway.coordinator.signon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import gangway.coordinator.cluster.Blocking;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Hashtable;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import javax.naming.Context;
+import javax.naming.NamingEnumeration;
+import javax.naming.NamingException;
+import javax.naming.NamingSecurityException;
+import javax.naming.OperationNotSupportedException;
+import javax.naming.PartialResultException;
+import javax.naming.directory.Attribute;
+import javax.naming.directory.DirContext;
+import javax.naming.directory.InitialDirContext;
+import javax.naming.directory.InvalidAttributeValueException;
+import javax.naming.directory.SearchControls;
+import javax.naming.directory.SearchResult;
+import javax.naming.ldap.LdapName;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a user's entry, binds as it, and reads its groups. Thread-safe. */
+public final class LdapDirectory {
+    /** HTTP clients send their password with every request, so a success is remembered for this long. */
+    private static final Duration MATCH_LIFETIME = Duration.ofMinutes(1);
+
+    /** After a failure of the server, logins fail at once for this long instead of waiting for their own timeouts. */
+    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
+
+    private static final int MAX_MATCH_COUNT = 20_000;
+    private static final int MAX_CONCURRENT_LOGIN_COUNT = 32;
+    private static final String GROUP_NAME_ATTRIBUTE = "cn";
+
+    /** A class, so that no {@code toString} shows the password. */
+    static final class Account {
+        private final String name;
+        private final String password;
+
+        Account(String name, String password) {
+            this.name = name;
+            this.password = password;
+        }
+    }
+
+    private final URI url;
+    private final LdapName userBase;
+    private final String userAttribute;
+    private final LdapName groupBase;
+    private final @Nullable Account searchAccount;
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_LOGIN_COUNT, /* fair= */ true);
+
+    /** The key exists only in this process, so a remembered match reveals no password. */
+    private final HashFunction matchHash = Hashing.hmacSha256(new SecureRandom().generateSeed(32));
+
+    private final Cache<HashCode, ExternalIdentity> matches = CacheBuilder.newBuilder()
+            .maximumSize(MAX_MATCH_COUNT)
+            .expireAfterWrite(MATCH_LIFETIME)
+            .build();
+    private volatile long outageEndNanos = System.nanoTime();
+
+    LdapDirectory(
+            URI url, LdapName userBase, String userAttribute, LdapName groupBase, @Nullable Account searchAccount) {
+        this.url = url;
+        this.userBase = userBase;
+        this.userAttribute = userAttribute;
+        this.groupBase = groupBase;
+        this.searchAccount = searchAccount;
+    }
+
+    /** Blocks. Returns null for an unknown user or a wrong password, and throws 57P03 if the server cannot tell. */
+    public @Nullable ExternalIdentity authenticate(String userName, String password, boolean acceptsRecentMatch) {
+        // A server may take an empty password for an anonymous bind, and report success.
+        if (password.isEmpty()) {
+            return null;
+        }
+        HashCode match = matchHash.hashString(userName + '\0' + password, UTF_8);
+        ExternalIdentity identity = acceptsRecentMatch ? matches.getIfPresent(match) : null;
+        if (identity == null) {
+            identity = askServer(userName, password);
+            if (identity == null) {
+                matches.invalidate(match);
+            } else {
+                matches.put(match, identity);
+            }
+        }
+        return identity;
+    }
+
+    private @Nullable ExternalIdentity askServer(String userName, String password) {
+        Blocking.acquirePermit(permits);
+        try {
+            if (System.nanoTime() - outageEndNanos < 0) {
+                throw SignOnProviders.createOutageError("LDAP server");
+            }
+            DirContext context = connect(searchAccount);
+            try {
+                String entryName = findUser(context, userName);
+                return entryName != null && canBind(new Account(entryName, password))
+                        ? new ExternalIdentity(userName, findGroups(context, entryName))
+                        : null;
+            } finally {
+                context.close();
+            }
+        } catch (NamingException exception) {
+            outageEndNanos = System.nanoTime() + OUTAGE_PAUSE.toNanos();
+            SignOnProviders.logOutage(url, exception);
+            throw SignOnProviders.createOutageError("LDAP server");
+        } finally {
+            permits.release();
+        }
+    }
+
+    /**
+     * Servers ignore case and spaces when they compare names. Only the lower-case name is accepted, because any other spelling would be a
+     * second user here, which {@code NOLOGIN} on the first does not stop.
+     */
+    private @Nullable String findUser(DirContext context, String userName) throws NamingException {
+        List<SearchResult> entries =
+                search(context, userBase, "(%s={0})".formatted(userAttribute), userName, userAttribute);
+        if (entries.size() != 1) {
+            return null;
+        }
+        List<String> names = listValues(entries.getFirst(), userAttribute);
+        return names.size() == 1 && names.getFirst().toLowerCase(Locale.ROOT).equals(userName)
+                ? entries.getFirst().getNameInNamespace()
+                : null;
+    }
+
+    private boolean canBind(Account account) throws NamingException {
+        try {
+            connect(account).close();
+            return true;
+        } catch (NamingSecurityException | OperationNotSupportedException | InvalidAttributeValueException _) {
+            // The last two are how some servers report a disabled or locked account, which is no outage.
+            return false;
+        }
+    }
+
+    private Set<String> findGroups(DirContext context, String entryName) throws NamingException {
+        Set<String> groups = new HashSet<>();
+        for (SearchResult group :
+                search(context, groupBase, "(|(member={0})(uniqueMember={0}))", entryName, GROUP_NAME_ATTRIBUTE)) {
+            groups.addAll(listValues(group, GROUP_NAME_ATTRIBUTE));
+        }
+        return Set.copyOf(groups);
+    }
+
+    /** JNDI escapes {@code argument} when it inserts it into {@code filter}. */
+    private static List<SearchResult> search(
+            DirContext context, LdapName base, String filter, String argument, String attribute)
+            throws NamingException {
+        SearchControls controls = new SearchControls();
+        controls.setSearchScope(SearchControls.SUBTREE_SCOPE);
+        controls.setReturningAttributes(new String[] {attribute});
+        List<SearchResult> entries = new ArrayList<>();
+        NamingEnumeration<SearchResult> results = context.search(base, filter, new Object[] {argument}, controls);
+        try {
+            while (results.hasMore()) {
+                entries.add(results.next());
+            }
+        } catch (PartialResultException _) {
+            // Referrals to other servers are not followed.
+        } finally {
+            results.close();
+        }
+        return entries;
+    }
+
+    private static List<String> listValues(SearchResult entry, String attributeName) throws NamingException {
+        Attribute attribute = entry.getAttributes().get(attributeName);
+        return attribute == null
+                ? List.of()
+                : Collections.list(attribute.getAll()).stream()
+                        .map(String::valueOf)
+                        .toList();
+    }
+
+    @SuppressWarnings({"JdkObsolete", "BanJNDI"
+    }) // JNDI takes a Hashtable. No call here looks up or deserializes an object.
+    private DirContext connect(@Nullable Account account) throws NamingException {
+        Hashtable<String, String> environment = new Hashtable<>();
+        environment.put(Context.INITIAL_CONTEXT_FACTORY, "com.sun.jndi.ldap.LdapCtxFactory");
+        environment.put(Context.PROVIDER_URL, url.toString());
+        environment.put(Context.REFERRAL, "ignore");
+        environment.put("com.sun.jndi.ldap.connect.timeout", Long.toString(SignOnProviders.TIMEOUT.toMillis()));
+        environment.put("com.sun.jndi.ldap.read.timeout", Long.toString(SignOnProviders.TIMEOUT.toMillis()));
+        if (account != null) {
+            environment.put(Context.SECURITY_AUTHENTICATION, "simple");
+            environment.put(Context.SECURITY_PRINCIPAL, account.name);
+            environment.put(Context.SECURITY_CREDENTIALS, account.password);
+        }
+        return new InitialDirContext(environment);
+    }
+}
