@@ -107,7 +107,7 @@ def test_schema_dump_omits_the_system_tables(connection, schema):
         ("SELECT typsend || '', format('%s', typsend) FROM pg_type WHERE typname = 'bool'", "boolsend|boolsend"),
         ("SELECT oid::regproc FROM pg_proc WHERE proname = 'left'", '"left"'),
         ("SELECT proargtypes, proargtypes[0] FROM pg_proc WHERE proname = 'left'", "25 23|25"),
-        ("SELECT *, xmin > 0, tableoid::regclass FROM pg_am", "2|heap|-|t|t|pg_am"),
+        ("SELECT *, xmin > 0, tableoid::regclass FROM pg_am WHERE amtype = 't'", "2|heap|-|t|t|pg_am"),
         (
             "SELECT has_any_column_privilege(current_user, 't', 'delete'), has_table_privilege('public', 't', 'delete')",
             "t|f",

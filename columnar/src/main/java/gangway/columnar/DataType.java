@@ -35,10 +35,14 @@ public record DataType(
     /** The catalog's array of oids, whose subscripts start at 0 and whose text has no braces. Its scale only marks it. */
     public static final DataType OID_VECTOR = new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, of(TypeKind.OID));
 
+    /** Like {@link #OID_VECTOR}, for column numbers and flags. */
+    public static final DataType INT2_VECTOR = new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, SMALLINT);
+
     /** The oid of a function in a catalog column. Its text is the function's name. Its scale only marks it. */
     public static final DataType REGPROC = new DataType(TypeKind.OID, UNSPECIFIED, 0, null);
 
     private static final int OID_VECTOR_OID = 30;
+    private static final int INT2_VECTOR_OID = 22;
 
     public DataType {
         checkArgument(
@@ -59,6 +63,10 @@ public record DataType(
 
     public TypeKind.Representation getRepresentation() {
         return kind.getRepresentation();
+    }
+
+    public boolean isCatalogVector() {
+        return equals(OID_VECTOR) || equals(INT2_VECTOR);
     }
 
     /** Returns whether this is a numeric whose values all have {@link #scale} fractional digits. */
@@ -94,8 +102,8 @@ public record DataType(
     }
 
     public int getOid() {
-        if (equals(OID_VECTOR)) {
-            return OID_VECTOR_OID;
+        if (isCatalogVector()) {
+            return equals(OID_VECTOR) ? OID_VECTOR_OID : INT2_VECTOR_OID;
         }
         return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
     }
@@ -104,7 +112,7 @@ public record DataType(
     @Override
     public String toString() {
         if (elementType != null) {
-            return equals(OID_VECTOR) ? "oidvector" : elementType + "[]";
+            return isCatalogVector() ? elementType.kind.getCatalogName() + "vector" : elementType + "[]";
         }
         if (precision == UNSPECIFIED) {
             return kind.getSqlName();

@@ -36,4 +36,9 @@ public interface EvaluationContext {
     default @Nullable Object callServerFunction(String name, List<@Nullable Object> arguments) {
         throw SqlException.createUnsupported("function " + name + " in this context");
     }
+
+    /** Returns the next {@code count} values of a table's sequence. It may wait for the managers. */
+    default long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
+        throw SqlException.createUnsupported("a sequence in this context");
+    }
 }

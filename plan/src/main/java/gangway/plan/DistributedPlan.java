@@ -76,7 +76,12 @@ public record DistributedPlan(
                 }
             }
         }
-        return true;
+        TableWrite write = findWrite();
+        return write == null
+                || !write.readsTable()
+                || writtenShardsByWorker.entrySet().stream()
+                        .allMatch(writer -> hasReplicas(
+                                layout, writer.getKey(), write.table().id(), writer.getValue()));
     }
 
     private static boolean hasReplicas(DataLayout layout, int worker, long tableId, int[] shards) {

@@ -3,6 +3,7 @@ package gangway.planner;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
+import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
 import gangway.expression.SessionValues;
@@ -20,11 +21,13 @@ import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.PlanNodes;
+import gangway.plan.node.WriteRules;
 import gangway.planner.explain.PlanFormatter;
 import gangway.planner.scheduling.Schedule;
 import gangway.planner.spread.KeyUsage;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundPlan;
+import gangway.sql.analysis.AnalyzedStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -41,6 +44,7 @@ public final class BoundQuery {
     private final Bindings bindings;
     private final VirtualTableReader virtualTables;
     private final BoundPlan plan;
+    private final WriteRules writeRules;
     private final Map<VirtualTableDefinition, List<? extends List<? extends @Nullable Object>>> virtualRows =
             new HashMap<>();
 
@@ -52,6 +56,17 @@ public final class BoundQuery {
         this.bindings = bindings;
         this.virtualTables = virtualTables;
         plan = statement.bindPlan(bindings, layout, /* assumesColocation= */ true);
+        AnalyzedStatement.Write write = statement.getAnalysis().write();
+        writeRules = write == null ? WriteRules.NONE : write.rowLogic().bindRules(bindings::foldConstants);
+    }
+
+    /** Returns the rules for the writers of a {@linkplain #planDistributed distributed plan}. */
+    public WriteRules getWriteRules() {
+        return writeRules;
+    }
+
+    public EvaluationContext getContext() {
+        return bindings.context();
     }
 
     /** Returns a hash that the statements of this process share if they differ only in their literals and parameter values. */

@@ -2,15 +2,21 @@ package gangway.planner;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.plan.node.RowChange;
 import gangway.planner.scan.ShardPruner;
 import gangway.planner.spread.KeyUsage;
+import gangway.planner.template.WriteTemplate;
 import gangway.sql.analysis.AnalyzedStatement;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.syntax.NormalizedStatement;
@@ -101,6 +107,29 @@ public final class Planner implements AutoCloseable {
         double rowCount = batches.stream().mapToDouble(Batch::rowCount).sum();
         return target.createScheduler()
                 .scheduleClientInput(table, rowCount, ShardPruner.findShardsOfRows(table, batches));
+    }
+
+    /** Plans the {@link TableWrite.Operation#CHANGE} of {@code rows}, which have {@code types} and lack only the shard. */
+    public static DistributedPlan planChanges(
+            TableDefinition analyzedTable,
+            List<RowChange> changes,
+            List<DataType> types,
+            Batch rows,
+            ExecutionTarget target) {
+        TableDefinition table = adoptLayout(analyzedTable, target);
+        for (RowChange change : changes) {
+            if (!Iterables.all(change.lookupKeys(), table.distribution()::isShardDeterminedBy)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "the layout of table \"%s\" changed while the statement was waiting".formatted(table.name()));
+            }
+        }
+        return target.createScheduler()
+                .scheduleClientInput(
+                        new WriteTemplate(table, TableWrite.Operation.CHANGE, false),
+                        types,
+                        rows.rowCount(),
+                        ShardPruner.findShardsOfRows(table, List.of(rows)));
     }
 
     /** A client's rows do not depend on the layout, so they follow the layout changes that precede their grant. */

@@ -14,6 +14,7 @@ import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.template.Bindings;
 import gangway.sql.analysis.AnalyzedStatement;
 import gangway.sql.analysis.OutputColumn;
+import gangway.sql.analysis.RowLogic;
 import gangway.sql.bound.SizeLimits;
 import gangway.sql.syntax.NormalizedStatement;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ public final class PreparedQuery {
 
     /** The table that a statement modifies, and how. The components are those of {@link AnalyzedStatement.Write}. */
     public record WriteTarget(
-            TableDefinition table, TableWrite.Operation operation, Set<TableWrite.Operation> actions) {}
+            TableDefinition table,
+            TableWrite.Operation operation,
+            Set<TableWrite.Operation> actions,
+            RowLogic rowLogic) {}
 
     /** The time and the time zone of {@code literalSession} give the literals their values in every execution. */
     PreparedQuery(
@@ -53,7 +57,7 @@ public final class PreparedQuery {
         return SizeLimits.BYTES_PER_NODE * analysis.nodeCount();
     }
 
-    /** Returns the result columns, of which a write has none. */
+    /** Returns the result columns, which a write has only with {@code RETURNING}. */
     public List<OutputColumn> getColumns() {
         return analysis.columns();
     }
@@ -81,7 +85,9 @@ public final class PreparedQuery {
     /** Returns null for a query. */
     public @Nullable WriteTarget findWriteTarget() {
         AnalyzedStatement.Write write = analysis.write();
-        return write == null ? null : new WriteTarget(write.table(), write.operation(), write.actions());
+        return write == null
+                ? null
+                : new WriteTarget(write.table(), write.operation(), write.actions(), write.rowLogic());
     }
 
     /** Returns whether every name still resolves to the same relation. If not, the caller prepares the text again. */
@@ -119,7 +125,12 @@ public final class PreparedQuery {
             EvaluationContext context,
             DataLayout layout,
             VirtualTableReader virtualTables) {
-        Bindings bindings = new Bindings(analysis.literals().bindParameters(values, text, literalSession), context);
+        Bindings bindings = new Bindings(appendLiterals(values), context);
         return new BoundQuery(statement, bindings, layout, virtualTables);
+    }
+
+    /** Returns {@code values}, followed by those of the literals that the analysis has turned into parameters. */
+    public List<@Nullable Object> appendLiterals(List<? extends @Nullable Object> values) {
+        return analysis.literals().bindParameters(values, text, literalSession);
     }
 }

@@ -92,6 +92,12 @@ public final class SegmentEncoder {
         return isFirstDeletion;
     }
 
+    /** Returns whether {@link #deleteRow} has named the row. */
+    public boolean deletesRow(long writeId, long rowIndex) {
+        RoaringBitmap rowIndexes = deletionsByWriteId.get(writeId);
+        return rowIndexes != null && rowIndexes.contains((int) rowIndex);
+    }
+
     /** Replaces the deleted rows by {@code ids}. */
     public void replaceDeletions(RowIdSet ids) {
         deletionsByWriteId.clear();

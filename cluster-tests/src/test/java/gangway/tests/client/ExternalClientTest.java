@@ -18,6 +18,7 @@ class ExternalClientTest extends ClientTestBase {
                 "test_tools.py",
                 "test_psycopg.py",
                 "test_sqlalchemy.py",
+                "test_feeds.py",
                 "test_dbt_statements.py"
             })
     void passesPythonModule(String moduleName) {

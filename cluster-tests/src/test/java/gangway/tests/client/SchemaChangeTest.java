@@ -112,7 +112,7 @@ class SchemaChangeTest extends ClientTestBase {
             42703 | CREATE TABLE invalid (a int) DISTRIBUTED BY (b)
             22023 | CREATE TABLE invalid (a int) WITH (shards = 0)
             22P02 | CREATE TABLE invalid (a int DEFAULT 'x')
-            0A000 | CREATE TABLE invalid (a int PRIMARY KEY)
+            0A000 | CREATE TABLE invalid (a int PRIMARY KEY, b int UNIQUE)
             3F000 | CREATE TABLE missing.invalid (a int)
             42501 | CREATE TABLE pg_catalog.invalid (a int)
             42501 | DROP TABLE gangway.tickets

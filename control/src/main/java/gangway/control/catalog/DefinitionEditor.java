@@ -33,6 +33,7 @@ final class DefinitionEditor {
                 draft.schemas.put(alter.name(), requireSchema(alter.name()).applyChange(alter.change()));
             case CatalogChange.CreateTable create -> {
                 TableDefinition definition = create.definition();
+                LayoutRules.checkKeys(definition, definition.distribution());
                 addName(definition.name(), definition.id());
                 draft.groups.addTable(create, draft.getWorkers(), draft.version);
                 draft.putTable(Table.createEmpty(definition, new ObjectAttributes(create.owner()), create.groupId()));
@@ -114,6 +115,7 @@ final class DefinitionEditor {
         if (!definition.distribution().equals(table.definition().distribution())) {
             throw SqlException.createUnsupported("changing the distribution of a table");
         }
+        LayoutRules.checkKeys(definition, definition.distribution());
         renameRelation(table.definition().name(), definition.name(), definition.id());
         View query = draft.views.get(definition.id());
         if (query != null) {

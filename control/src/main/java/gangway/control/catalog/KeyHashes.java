@@ -2,14 +2,15 @@ package gangway.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of the rows that a {@code MERGE} writes.
+ * The keys of the rows that a write adds; see {@link WriteFootprint#mergeKeys}.
  *
- * @param columnIds the key columns, in ascending order
+ * @param columnIds the key columns, in ascending order; empty for the enforced keys of the table
  * @param hashes the 64-bit hash of each row's key, in ascending order
  */
 public record KeyHashes(List<Integer> columnIds, long[] hashes) {
@@ -54,5 +55,12 @@ public record KeyHashes(List<Integer> columnIds, long[] hashes) {
             }
         }
         return true;
+    }
+
+    /** Returns the hashes of both. They must have the same columns. */
+    KeyHashes mergeHashes(KeyHashes other) {
+        long[] merged = Longs.concat(hashes, other.hashes);
+        Arrays.sort(merged);
+        return new KeyHashes(columnIds, merged);
     }
 }

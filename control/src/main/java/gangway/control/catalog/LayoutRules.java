@@ -7,6 +7,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.Spread;
+import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,30 @@ public final class LayoutRules {
                         SqlState.UNDEFINED_COLUMN,
                         "a column of the new layout of table %s was dropped or converted".formatted(table.name()));
             }
+        }
+        checkKeys(table, target);
+    }
+
+    /** Throws 0A000 unless one writer sees all rows that have the same enforced key of {@code table}, if it has {@code layout}. */
+    public static void checkKeys(TableDefinition table, Distribution layout) {
+        for (TableConstraint.Key key : table.listEnforcedKeys()) {
+            if (layout.isShardDeterminedBy(key.columnIds())) {
+                continue;
+            }
+            boolean hasKey = layout instanceof Distribution.Hashed hashed
+                    && key.columnIds().containsAll(hashed.columnIds());
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "constraint \"%s\" of table %s cannot be enforced, because it does not contain %s"
+                            .formatted(
+                                    key.name(),
+                                    table.name(),
+                                    hasKey
+                                            ? "the column that spreads the hot keys"
+                                            : "a distribution key of the table"),
+                    hasKey
+                            ? "Use ALTER TABLE ... SET (spread_by = 'none'), or spread by a column of the constraint."
+                            : "Use DISTRIBUTED BY with columns that every key contains, or DISTRIBUTED REPLICATED for a small table, or declare the constraint NOT ENFORCED. ALTER TABLE ... SET DISTRIBUTED changes an existing table.");
         }
     }
 

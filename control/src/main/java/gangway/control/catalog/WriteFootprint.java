@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readVersion the catalog version that the statement read, or at which a compaction chose its inputs
  * @param deletedIdsByShard encoded {@link RowIdSet}s that include the deleted rows
- * @param hasInsertions whether it adds rows that are not new versions of others
+ * @param hasInsertions whether it adds rows that are not new versions of others or, to a table with an enforced key, any rows
  * @param mergeKeyColumnIds for a {@code MERGE}, the columns that its condition equates with source values, and whose
- *     statistics can show that keys differ; otherwise null
- * @param mergeKeys the keys that a {@code MERGE} writes, if they are known
+ *     statistics can show that keys differ. Another write has those of an enforced key of its table, or null if there is none.
+ * @param mergeKeys the enforced keys of the added rows or, in a table without any, the keys of a {@code MERGE}; null if unknown
  * @param inheritsRewriteMarks whether a compaction commits despite a rewrite mark after {@code readVersion}, which then
  *     applies to its output. It is false in the logs of releases up to 0.4.0, which discarded that output.
  */

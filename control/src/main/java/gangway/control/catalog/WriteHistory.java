@@ -43,7 +43,11 @@ public record WriteHistory(
     public record Insertion(
             long commitVersion,
             Map<Integer, KeySummary> keysByColumnId,
-            @Nullable KeyHashes mergeKeys) {}
+            @Nullable KeyHashes mergeKeys) {
+        private @Nullable KeyHashes findEnforcedKeys() {
+            return mergeKeys != null && mergeKeys.columnIds().isEmpty() ? mergeKeys : null;
+        }
+    }
 
     /** Returns a history with which every write that read an earlier version than {@code version} conflicts. */
     static WriteHistory startAfter(long version) {
@@ -144,12 +148,50 @@ public record WriteHistory(
         PVector<Insertion> all = TreePVector.from(insertions).plus(insertion);
         // Other commits are never merged into the current one, whose insertions its own MERGE ignores.
         if (all.size() > MAX_INSERTION_COUNT && all.get(1).commitVersion() < insertion.commitVersion()) {
-            all = all.minus(0).with(0, mergeInsertions(List.of(all.getFirst(), all.get(1))));
+            all = mergeOldInsertions(all, insertion.commitVersion());
         }
         if (insertion.mergeKeys() != null) {
             all = dropOldestHashes(all);
         }
         return new WriteHistory(completeAfterVersion, deletions, deletionBytes, all);
+    }
+
+    /**
+     * Merges two consecutive insertions from before {@code commitVersion}. Those with the hashes of enforced keys keep them, so that
+     * a slow write does not conflict with a steady feed of other keys. Choosing the smallest pair bounds the copying.
+     */
+    private static PVector<Insertion> mergeOldInsertions(PVector<Insertion> all, long commitVersion) {
+        List<Insertion> candidates = List.copyOf(all);
+        int bestIndex = 0;
+        long bestHashCount = Long.MAX_VALUE;
+        for (int index = 0;
+                index < candidates.size() / 2 && candidates.get(index + 1).commitVersion() < commitVersion;
+                index++) {
+            KeyHashes first = candidates.get(index).findEnforcedKeys();
+            KeyHashes second = candidates.get(index + 1).findEnforcedKeys();
+            if (first == null && second == null) {
+                bestIndex = index;
+                break;
+            }
+            long hashCount = first == null || second == null
+                    ? Long.MAX_VALUE
+                    : (long) first.hashes().length + second.hashes().length;
+            if (hashCount < bestHashCount) {
+                bestIndex = index;
+                bestHashCount = hashCount;
+            }
+        }
+        List<Insertion> pair = candidates.subList(bestIndex, bestIndex + 2);
+        Insertion summary = mergeInsertions(pair);
+        KeyHashes first = pair.getFirst().findEnforcedKeys();
+        KeyHashes second = pair.getLast().findEnforcedKeys();
+        return all.minus(bestIndex)
+                .with(
+                        bestIndex,
+                        new Insertion(
+                                summary.commitVersion(),
+                                summary.keysByColumnId(),
+                                first == null || second == null ? null : first.mergeHashes(second)));
     }
 
     private static PVector<Insertion> dropOldestHashes(PVector<Insertion> all) {

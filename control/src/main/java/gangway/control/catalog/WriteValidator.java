@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.ErrorKind;
@@ -10,6 +11,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableConstraint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +58,34 @@ public final class WriteValidator {
             return;
         }
         for (WriteHistory.Insertion insertion : table.history().listInsertionsAfter(footprint.readVersion())) {
-            if (insertion.commitVersion() < commitVersion && mayShareKey(table, write, keyColumnIds, insertion)) {
-                throw createConflict("insert into table %s that may have a key of this MERGE"
-                        .formatted(table.definition().name()));
+            if (insertion.commitVersion() < commitVersion) {
+                checkInsertion(table, write, keyColumnIds, insertion);
             }
+        }
+    }
+
+    /** In a table with enforced keys, the hashes of a write are those of all these keys, and not those of its {@code MERGE}. */
+    private static void checkInsertion(
+            Table table,
+            CatalogChange.AppendWrite write,
+            List<Integer> mergeKeyColumnIds,
+            WriteHistory.Insertion insertion) {
+        KeyHashes hashes = write.footprint().mergeKeys();
+        boolean hasOtherHashes =
+                hashes != null && insertion.mergeKeys() != null && hashes.isDisjoint(insertion.mergeKeys());
+        List<TableConstraint.Key> keys = table.definition().listEnforcedKeys();
+        for (TableConstraint.Key key : keys) {
+            if (!hasOtherHashes && mayShareKey(table, write, key.columnIds(), insertion)) {
+                throw createConflict("write to table %s that may have the same key of constraint \"%s\""
+                        .formatted(table.definition().name(), key.name()));
+            }
+        }
+        boolean hasOtherMergeKeys = keys.isEmpty()
+                ? hasOtherHashes
+                : Iterables.any(keys, key -> mergeKeyColumnIds.containsAll(key.columnIds()));
+        if (!hasOtherMergeKeys && mayShareKey(table, write, mergeKeyColumnIds, insertion)) {
+            throw createConflict("insert into table %s that may have a key of this MERGE"
+                    .formatted(table.definition().name()));
         }
     }
 
@@ -126,7 +152,6 @@ public final class WriteValidator {
                 return false;
             }
         }
-        KeyHashes keys = write.footprint().mergeKeys();
-        return keys == null || insertion.mergeKeys() == null || !keys.isDisjoint(insertion.mergeKeys());
+        return true;
     }
 }

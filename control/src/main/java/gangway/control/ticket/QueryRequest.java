@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the session settings that differ from their defaults
  * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
  * @param isDetached whether the statement needs no client connection, as with HTTP
- * @param deletedTableId the table from which the statement deletes or updates rows, or 0
+ * @param deletedTableId the table from which the statement deletes or updates rows, or in which it checks keys, or 0
  * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
  *     or temporary tables, because its literals would get other values, or because it is too large to be stored
  * @param isPrivileged whether the statement has an administrator's privileges

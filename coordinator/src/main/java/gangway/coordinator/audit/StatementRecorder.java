@@ -198,6 +198,41 @@ public final class StatementRecorder {
         }
     }
 
+    public boolean hasTicket() {
+        RecordedStatement statement = current;
+        return statement != null && statement.hasTicket;
+    }
+
+    /** The current statement stands for {@code statementCount} of a batch, whose rows a ticket has stored if {@code isStored}. */
+    public void markBatchExecuted(long statementCount, long rowCount, boolean isStored) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            statement.identity = session.getLatestIdentity();
+            statement.isTransactional = true;
+            statement.hasTicket |= isStored;
+            statement.statementCount = statementCount;
+            statement.bufferedRowCount = rowCount;
+        }
+    }
+
+    /** Ends the current statement, which stands for a batch that has had no effect and runs again in parts. */
+    public void discardStatement() {
+        RecordedStatement statement = current;
+        current = null;
+        if (statement != null && statement.hasTicket) {
+            reportEnd(statement, ROLLED_BACK, /* awaitsManagers= */ false);
+        }
+    }
+
+    /** Runs the earlier statements of a pipeline. The current one becomes current again unless they fail. */
+    public void runEarlierStatements(Runnable execution) {
+        RecordedStatement statement = current;
+        current = null;
+        execution.run();
+        finishStatement();
+        current = statement;
+    }
+
     /** Ends the current statement, for which the coordinator has seen no error. */
     public void finishStatement() {
         RecordedStatement statement = current;
@@ -223,7 +258,7 @@ public final class StatementRecorder {
                 && Objects.equals(batch.identity, insert.identity)
                 && batch.tablesRead.equals(insert.tablesRead)
                 && (heldStatements.size() >= MAX_SEPARATE_INSERT_COUNT || batch.sql.equals(insert.sql))) {
-            batch.statementCount++;
+            batch.statementCount += insert.statementCount;
             batch.bufferedRowCount = requireNonNull(batch.bufferedRowCount) + rowCount;
         } else {
             batch = insert;

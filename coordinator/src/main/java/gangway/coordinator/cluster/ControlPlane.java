@@ -83,6 +83,7 @@ public final class ControlPlane {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final WritePauses writePauses = new WritePauses(this::getCatalog);
+    private final SequenceReserver sequences = new SequenceReserver(this);
     private final String coordinatorName;
     private final RpcEndpoint endpoint;
     private final CoordinatorController controller;
@@ -138,6 +139,10 @@ public final class ControlPlane {
 
     public String getCoordinatorName() {
         return coordinatorName;
+    }
+
+    public SequenceReserver getSequences() {
+        return sequences;
     }
 
     public WritePauses getWritePauses() {

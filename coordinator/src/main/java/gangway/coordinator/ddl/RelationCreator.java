@@ -2,6 +2,7 @@ package gangway.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -19,6 +20,7 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
@@ -26,6 +28,7 @@ import gangway.planner.PreparedQuery;
 import gangway.sql.syntax.Option;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +62,35 @@ public final class RelationCreator {
                 }
             }
             TableDefinitions.checkColumns(columns);
-            TableDefinition table = addTable(name, columns, statement.layout());
-            statement.constraints().forEach(constraint -> TableDefinitions.checkConstraint(table, constraint));
+            TableDefinition draft = addConstraints(
+                    new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()), statement);
+            addTable(
+                    draft,
+                    ConstraintDefinitions.deriveLayout(
+                            statement.layout().withDefaultKey(view.getDefaultDistributionKey()), draft));
         }
         return "CREATE TABLE";
+    }
+
+    private TableDefinition addConstraints(TableDefinition draft, SchemaStatement.CreateTable statement) {
+        TableDefinition table = draft;
+        for (SchemaStatement.ColumnSource source : statement.columns()) {
+            if (source instanceof SchemaStatement.ColumnSpecification specification
+                    && specification.sequence() != null) {
+                ColumnDefinition column = table.columns().get(table.findColumnIndex(specification.name()));
+                table = ConstraintDefinitions.addSequence(table, column, specification.sequence(), column.id());
+            } else if (source instanceof SchemaStatement.LikeClause like
+                    && view.requireRelation(like.relation()) instanceof TableDefinition original) {
+                table = ConstraintDefinitions.copyConstraints(table, original, like.includedProperties());
+            }
+        }
+        ConstraintDefinitions definitions = new ConstraintDefinitions(session, getSessionValues());
+        // A foreign key may refer to the table's own primary key.
+        for (SchemaStatement.Constraint constraint : ImmutableList.sortedCopyOf(
+                Comparator.comparing(SchemaStatement.Constraint::kind), statement.constraints())) {
+            table = definitions.addConstraint(table, constraint);
+        }
+        return ConstraintDefinitions.validateTable(table);
     }
 
     SessionValues getSessionValues() {
@@ -79,7 +107,7 @@ public final class RelationCreator {
                     column.name(),
                     TableDefinitions.toStoredType(column.type()),
                     column.isNullable(),
-                    like.includesDefaults() ? column.defaultSql() : null,
+                    like.includedProperties().contains("defaults") ? column.defaultSql() : null,
                     null));
         }
     }
@@ -123,16 +151,25 @@ public final class RelationCreator {
     }
 
     TableDefinition addTable(QualifiedName name, List<ColumnDefinition> columns, SchemaStatement.TableLayout layout) {
+        return addTable(
+                new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()), layout);
+    }
+
+    /** Adds {@code draft} with {@code layout} in place of its own. */
+    private TableDefinition addTable(TableDefinition draft, SchemaStatement.TableLayout layout) {
+        QualifiedName name = draft.name();
+        List<ColumnDefinition> columns = draft.columns();
         addTemporarySchemaIfNeeded(name);
         TableDefinition table = new TableDefinition(
-                allocateRelationId(),
-                name,
-                List.copyOf(columns),
-                TableDefinitions.createDistribution(
-                        layout.withoutOption(HistoryStatements.RETENTION_OPTION)
-                                .withDefaultKey(view.getDefaultDistributionKey()),
-                        columns,
-                        view.getCatalog()));
+                        draft.id(),
+                        name,
+                        List.copyOf(columns),
+                        TableDefinitions.createDistribution(
+                                layout.withoutOption(HistoryStatements.RETENTION_OPTION)
+                                        .withDefaultKey(view.getDefaultDistributionKey()),
+                                columns,
+                                view.getCatalog()))
+                .withConstraints(draft.constraints(), draft.sequences());
         if (!layout.clusterItems().isEmpty()) {
             table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
         }

@@ -1,6 +1,7 @@
 package gangway.coordinator.ddl;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
@@ -24,6 +25,7 @@ import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.Analyzer;
 import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.Option;
+import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SchemaStatement.ClusterItem;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
@@ -38,8 +40,10 @@ final class RelationEditor {
     private final SessionState session;
     private final Transaction transaction;
     private final QueryRunner queries;
+    private final ConstraintEditor constraints;
 
     private enum Phase {
+        DROP_CONSTRAINT,
         DROP,
         CHANGE_TYPE,
         ADD_COLUMN,
@@ -50,6 +54,7 @@ final class RelationEditor {
     RelationEditor(SessionState session, QueryRunner queries) {
         this.session = session;
         this.queries = queries;
+        constraints = new ConstraintEditor(session, queries);
         transaction = session.getTransaction();
     }
 
@@ -57,7 +62,9 @@ final class RelationEditor {
     static List<List<AlterAction>> planSteps(List<AlterAction> actions) {
         List<List<AlterAction>> steps = new ArrayList<>();
         for (AlterAction action : ImmutableList.sortedCopyOf(Comparator.comparing(RelationEditor::getPhase), actions)) {
-            if (steps.isEmpty() || !redefinesColumn(action)) {
+            if (steps.isEmpty()
+                    || !redefinesColumn(action)
+                    || !redefinesColumn(steps.getLast().getFirst())) {
                 steps.add(new ArrayList<>());
             }
             steps.getLast().add(action);
@@ -66,11 +73,12 @@ final class RelationEditor {
     }
 
     private static boolean redefinesColumn(AlterAction action) {
-        return getPhase(action).compareTo(Phase.CHANGE_TYPE) <= 0;
+        return getPhase(action) == Phase.DROP || getPhase(action) == Phase.CHANGE_TYPE;
     }
 
     private static Phase getPhase(AlterAction action) {
         return switch (action) {
+            case AlterAction.DropConstraint _, AlterAction.DropIdentity _ -> Phase.DROP_CONSTRAINT;
             case AlterAction.DropColumn _ -> Phase.DROP;
             case AlterAction.SetDefault set -> set.defaultText() == null ? Phase.DROP : Phase.OTHER;
             case AlterAction.SetNotNull set -> set.isNotNull() ? Phase.VALIDATE : Phase.DROP;
@@ -118,7 +126,7 @@ final class RelationEditor {
                 renameColumn(relation, columnName, newName);
             case AlterAction.SetDefault set ->
                 editColumn(
-                        requireTable(relation),
+                        ConstraintEditor.removeSerial(requireTable(relation), set.columnName()),
                         set.columnName(),
                         old -> TableDefinitions.bindDefault(
                                 old.withDefault(set.defaultText()), relation.name(), view, getSessionValues()));
@@ -131,8 +139,17 @@ final class RelationEditor {
 
             case AlterAction.SetDistribution _ -> throw SqlException.createUnsupported("a layout change of a view");
             case AlterAction.SetOptions(List<Option> options) -> options.forEach(option -> setOption(relation, option));
-            case AlterAction.AddConstraint add ->
-                TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
+            case AlterAction.AddConstraint add -> constraints.addConstraint(requireTable(relation), add.constraint());
+            case AlterAction.DropConstraint drop -> constraints.dropConstraint(requireTable(relation), drop);
+            case AlterAction.RenameConstraint rename -> constraints.renameConstraint(requireTable(relation), rename);
+            case AlterAction.AddIdentity add ->
+                constraints.addSequence(requireTable(relation), add.columnName(), add.sequence());
+            case AlterAction.DropIdentity drop ->
+                constraints.alterSequence(requireTable(relation), drop.columnName(), drop);
+            case AlterAction.SetIdentityKind set ->
+                constraints.alterSequence(requireTable(relation), set.columnName(), set);
+            case AlterAction.RestartSequence restart ->
+                constraints.alterSequence(requireTable(relation), restart.columnName(), restart);
         }
     }
 
@@ -186,6 +203,10 @@ final class RelationEditor {
         }
         ColumnDefinition column = TableDefinitions.createColumn(
                 table.nextColumnId(), action.column(), table.name(), session.getCatalogView(), getSessionValues());
+        if (action.column().sequence() != null) {
+            addGeneratedColumn(table, column, action.column().sequence());
+            return;
+        }
         Expression defaultValue = Analyzer.analyzeDefault(column);
         if (FunctionRegistry.isVolatile(defaultValue)) {
             throw new SqlException(
@@ -206,6 +227,21 @@ final class RelationEditor {
                         column.isNullable(),
                         column.defaultSql(),
                         missingValue));
+    }
+
+    /** Adds the column without its {@code NOT NULL}, and numbers the existing rows. */
+    private void addGeneratedColumn(
+            TableDefinition table, ColumnDefinition column, SchemaStatement.SequenceSpecification sequence) {
+        appendColumn(table, column.withNullable(true));
+        constraints.addSequence(transaction.getCatalog().getTable(table.id()).definition(), column.name(), sequence);
+        queries.runWrite(
+                queries.analyzeMaintenance("UPDATE %s SET %s = DEFAULT"
+                        .formatted(Identifiers.quoteName(table.name()), SqlText.quoteIdentifier(column.name()))),
+                List.of());
+        editColumn(
+                transaction.getCatalog().getTable(table.id()).definition(),
+                column.name(),
+                old -> old.withNullable(false));
     }
 
     private void dropColumn(ColumnRedefinition redefinition, TableDefinition table, AlterAction.DropColumn action) {
@@ -235,7 +271,10 @@ final class RelationEditor {
             interimTable = setColumns(table, redefinition.getInterimColumns());
             queries.runWrite(queries.analyzeMaintenance(updateSql), List.of());
         }
-        setColumns(interimTable, redefinition.getFinalColumns());
+        for (AlterAction.SetDefault drop : Iterables.filter(actions, AlterAction.SetDefault.class)) {
+            interimTable = ConstraintEditor.removeSerial(interimTable, drop.columnName());
+        }
+        constraints.checkConvertedColumns(table, setColumns(interimTable, redefinition.getFinalColumns()));
     }
 
     private void appendColumn(TableDefinition table, ColumnDefinition column) {
@@ -256,13 +295,14 @@ final class RelationEditor {
 
     TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns) {
         TableDefinitions.checkColumns(columns);
-        TableDefinition newTable = table.applyLayout(columns, ClusterKeys.carryKeys(table, columns));
+        TableDefinition newTable = ConstraintDefinitions.carryConstraints(
+                table, table.applyLayout(columns, ClusterKeys.carryKeys(table, columns)));
         transaction.addChange(new CatalogChange.AlterTable(newTable));
         return newTable;
     }
 
     /** Throws 23502 if {@code valueSql}, the value of {@code columnName}, is NULL for any row. */
-    private void requireNoNulls(TableDefinition table, String columnName, String valueSql) {
+    void requireNoNulls(TableDefinition table, String columnName, String valueSql) {
 
         if (!queries.queryRows(queries.analyzeMaintenance("SELECT 1 FROM %s WHERE %s IS NULL LIMIT 1"
                         .formatted(Identifiers.quoteName(table.name()), valueSql)))

@@ -18,6 +18,7 @@ import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
@@ -113,14 +114,16 @@ public final class SchemaStatements {
 
     /** An index that is not unique changes no answer, and clients such as pandas create one with every table. */
     private String createIndex(SchemaStatement.CreateIndex statement) {
-        if (statement.isUnique()) {
-            throw SqlException.createUnsupported("CREATE UNIQUE INDEX");
-        }
+
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.requireTable(statement.table());
         view.getAccess().requireOwner(table);
         statement.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
-        session.sendNotice("no index is created, because every column has a zone map");
+        if (statement.isUnique()) {
+            new ConstraintEditor(session, queries).createUniqueIndex(table, statement);
+        } else {
+            session.sendNotice("no index is created, because every column has a zone map");
+        }
         return "CREATE INDEX";
     }
 
@@ -133,6 +136,9 @@ public final class SchemaStatements {
             Set<Long> purgedIds = new TreeSet<>();
             List<ObjectName> existingNames = new ArrayList<>();
             for (ObjectName name : statement.names()) {
+                if (statement.kind() == ObjectKind.INDEX && new ConstraintEditor(session, queries).tryDropIndex(name)) {
+                    continue;
+                }
                 Relation relation = view.searchRelation(name);
                 if (statement.isPurge() && relation instanceof TableDefinition table) {
                     purgedIds.add(table.id());
@@ -244,6 +250,11 @@ public final class SchemaStatements {
             TableDefinition table = view.requireWritableTable(name);
             view.getAccess().requirePrivilege(table, Privilege.TRUNCATE);
             transaction.addChange(new CatalogChange.TruncateTable(table.id()));
+            for (ColumnSequence sequence :
+                    statement.restartsSequences() ? table.sequences() : List.<ColumnSequence>of()) {
+                view.getAccess().requireOwner(table);
+                session.getSequences().restartSequence(table.id(), sequence, sequence.start());
+            }
         }
         return "TRUNCATE TABLE";
     }

@@ -1,7 +1,6 @@
 package gangway.coordinator.ddl;
 
 import gangway.columnar.DataType;
-import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
@@ -109,19 +108,6 @@ public final class TableDefinitions {
                         "column \"%s\" has pseudo-type %s".formatted(column.name(), column.type()));
             }
         }
-    }
-
-    /** Accepts a constraint only as documentation. It is not stored, and no plan relies on it. */
-    static void checkConstraint(TableDefinition table, SchemaStatement.Constraint constraint) {
-        if (constraint.isEnforced()) {
-            throw new SqlException(new SqlError(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "enforcing a %s constraint is not supported"
-                                    .formatted(constraint.kind().name().replace('_', ' ')))
-                    .withHint("Remove the constraint, or declare it NOT ENFORCED.")
-                    .withPosition(constraint.position()));
-        }
-        constraint.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
     }
 
     public static Distribution createDistribution(

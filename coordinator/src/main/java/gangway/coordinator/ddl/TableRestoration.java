@@ -55,7 +55,7 @@ record TableRestoration(SessionState session, QueryRunner queries) {
                 String.join(", ", Lists.transform(columns, column -> SqlText.quoteIdentifier(column.name())));
         queries.runWrite(
                 queries.analyzeQuery(
-                        "INSERT INTO %s (%s) SELECT %s FROM %s %s"
+                        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s %s"
                                 .formatted(name, columnList, columnList, name, statement.versionText()),
                         List.of()),
                 List.of());

@@ -14,6 +14,7 @@ import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultSpool;
+import gangway.expression.EvaluationContext;
 import gangway.node.NodeTimer;
 import gangway.node.quota.ResourceOwner;
 import gangway.plan.DistributedPlan;
@@ -86,6 +87,7 @@ final class Attempt {
     private final List<QueryReport> reports = new ArrayList<>();
     private final List<WorkerHealth.Sample> samples = new ArrayList<>();
     private @Nullable InputSender inputSender;
+    private volatile @Nullable WritePlanner writePlanner;
 
     /** Null between two splits. */
     private @Nullable SplitRun run;
@@ -126,6 +128,12 @@ final class Attempt {
         return catalog;
     }
 
+    /** Returns the context that reserves sequence values for the workers. */
+    EvaluationContext getSequenceContext() {
+        return requireNonNull(writePlanner, "the plan has no expressions of a statement")
+                .getContext();
+    }
+
     /** Returns the spool, which the listener owns. */
     ResultSpool getSpool() {
         return spool;
@@ -134,6 +142,7 @@ final class Attempt {
     /** Sends the start messages, unless the attempt has failed. If this throws, none was sent. */
     void startRun(QuerySpecification specification, SplitRun next) {
         next.spool().setRevocationListener(error -> fail(new FailureCause.SpaceShortage(error)));
+        writePlanner = specification.findWritePlanner();
         int splitIndex = tracker.getNextSplitIndex();
         StartMessages startMessages = new StartMessages(
                 specification,
@@ -373,7 +382,8 @@ final class Attempt {
                 fail(FailureCause.fromThrowable(exception));
             }
         });
-        if (!isResultLarge && spool.getByteCount() > WITHHELD_RESULT_BYTES) {
+        // The rows of a write are withheld until it has succeeded.
+        if (!isResultLarge && plan.findWrite() == null && spool.getByteCount() > WITHHELD_RESULT_BYTES) {
             isResultLarge = true;
             listener.onLargeResult(this);
         }

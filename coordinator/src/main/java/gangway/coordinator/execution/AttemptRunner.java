@@ -243,7 +243,7 @@ final class AttemptRunner implements Attempt.Listener {
             } else if (failure == null && writeNode != null) {
                 write = WriteResult.fromReports(
                         statement.getSpecification(),
-                        writeNode.table(),
+                        writeNode,
                         grant.grantIndex(),
                         handle.getReadSet().catalogVersion(),
                         result.reports());

@@ -312,7 +312,7 @@ final class PlanSelector {
 
     long getDeletedTableId() {
         PlanNode.TableWrite write = requireNonNull(plan).findWrite();
-        return write == null || write.operation() == PlanNode.TableWrite.Operation.INSERT
+        return write == null || (write.operation() == PlanNode.TableWrite.Operation.INSERT && !write.readsTable())
                 ? 0
                 : write.table().id();
     }

@@ -92,7 +92,7 @@ final class PlannedStatement implements ReplanPolicy.Planner {
         return plans == null || specification.isCompaction() ? 0 : plans.getWrittenTableId();
     }
 
-    /** Returns the table from which the current plan may delete rows, or 0. */
+    /** Returns the table from which the current plan may delete rows, or in which it checks keys, or 0. */
     long getDeletedTableId() {
         return plans == null ? 0 : plans.getDeletedTableId();
     }

@@ -40,6 +40,7 @@ import gangway.node.spool.SpoolSpace;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.KeepAlive;
 import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SequenceValues;
 import gangway.rpc.query.WorkerStatus;
 import gangway.rpc.stream.StreamMessage;
 import java.io.IOException;
@@ -123,6 +124,15 @@ public final class QueryService implements AutoCloseable {
                 StreamMessage.class,
                 (_, message) ->
                         routeToAttempt(message.streamId().grantIndex(), attempt -> attempt.onStreamMessage(message)));
+        endpoint.onBlockingRequest(SequenceValues.SequenceRequest.class, (_, request) -> {
+            Attempt attempt = services.attempts().get(request.grantIndex());
+            if (attempt == null) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "the attempt that requests sequence values has ended");
+            }
+            return new SequenceValues(attempt.getSequenceContext()
+                    .reserveSequenceValues(request.tableId(), request.sequenceId(), request.count()));
+        });
         endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> {
             for (long grantIndex : keepAlive.grantIndexes()) {
                 routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive));

@@ -21,6 +21,7 @@ import gangway.node.spool.SpoolSpace;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.external.ExternalUnit;
+import gangway.plan.node.WriteRules;
 import gangway.planner.ExecutionTarget;
 import gangway.rpc.query.HistoryScan;
 import gangway.sql.analysis.OutputColumn;
@@ -243,6 +244,18 @@ public record QuerySpecification(
         return work instanceof DistributedWork distributed && distributed.planner() instanceof StatementPlanner planner
                 ? planner.query().findMergeKeyColumnIds()
                 : null;
+    }
+
+    @Nullable
+    WritePlanner findWritePlanner() {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof WritePlanner planner
+                ? planner
+                : null;
+    }
+
+    WriteRules getWriteRules() {
+        WritePlanner planner = findWritePlanner();
+        return planner == null ? WriteRules.NONE : planner.getWriteRules();
     }
 
     /** Returns null for a read of the current rows of the planned table {@code tableId}. */

@@ -40,7 +40,7 @@ public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
     public List<CatalogChange> listChanges(long writeId, List<QueryReport> reports) {
         return WriteResult.fromReports(
                         SPECIFICATION,
-                        requireNonNull(plan.findWrite()).table(),
+                        requireNonNull(plan.findWrite()),
                         writeId,
                         catalog.version(),
                         reports.stream()

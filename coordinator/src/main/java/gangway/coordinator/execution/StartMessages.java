@@ -24,10 +24,12 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.external.ExternalUnit;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
+import gangway.plan.node.RowChecker;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.stream.StreamId;
+import gangway.sql.analysis.CheckConstraints;
 import gangway.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +154,9 @@ final class StartMessages {
         byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(
                 Lists.transform(plan.stages(), stage -> copy == null ? stage.root() : copy.bindRoot(stage.root())),
                 specification.session(),
-                specification.findMergeKeyColumnIds()));
+                specification.findMergeKeyColumnIds(),
+                bindChecks(),
+                specification.getWriteRules()));
         List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
@@ -170,6 +174,14 @@ final class StartMessages {
         }
         checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());
         return messages;
+    }
+
+    /** Every write passes here, so none can omit the checks of its table. */
+    private List<RowChecker.Check> bindChecks() {
+        PlanNode.TableWrite write = plan.findWrite();
+        return write == null || write.storesRowIds() || write.operation() == PlanNode.TableWrite.Operation.DELETE
+                ? List.of()
+                : CheckConstraints.compileChecks(write.table(), specification::session);
     }
 
     private void addExchange(Stage producer) {
@@ -239,9 +251,7 @@ final class StartMessages {
                 requireNonNull(streams.output),
                 requireNonNull(streams.partitioning),
                 scans,
-                stage.root() instanceof PlanNode.TableWrite write
-                        ? listReplicas(write.table().id(), task.worker())
-                        : Map.of(),
+                stage.root() instanceof PlanNode.TableWrite write ? listReplicas(write, task.worker()) : Map.of(),
                 specification.isCompaction(),
                 stage.root() instanceof PlanNode.TableWrite write
                         && isStagedForRestore(catalog.getTable(write.table().id())),
@@ -260,8 +270,9 @@ final class StartMessages {
      * Returns the live replicas of each shard of {@code writer}. It includes those that are not in sync, so that they
      * do not fall further behind while they are repaired.
      */
-    private Map<Integer, TaskAssignment.Replicas> listReplicas(long tableId, int writer) {
-        Table table = catalog.getTable(tableId);
+    private Map<Integer, TaskAssignment.Replicas> listReplicas(PlanNode.TableWrite write, int writer) {
+        Table table = catalog.getTable(write.table().id());
+        boolean readsTable = write.readsTable();
         List<ShardPlacement> shards = catalog.getPlacement(table);
         return Maps.toMap(
                 Ints.asList(requireNonNull(plan.writtenShardsByWorker().get(writer))),
@@ -274,7 +285,8 @@ final class StartMessages {
                         copy != null && copy.pass().isDeletion()
                                 ? table.writes().getWriteIds(shard)
                                 : null,
-                        degradedWorkers));
+                        degradedWorkers,
+                        readsTable ? table.writes().getWriteIds(shard) : new long[0]));
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(

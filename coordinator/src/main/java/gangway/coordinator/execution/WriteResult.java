@@ -1,5 +1,7 @@
 package gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,6 +15,7 @@ import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.WriteFootprint;
 import gangway.expression.text.SortKeys;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.TaskReport;
 import java.util.ArrayList;
@@ -35,10 +38,11 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
     /** Merges the reports of the table writers of an attempt that read the committed version {@code readVersion}. */
     static WriteResult fromReports(
             QuerySpecification specification,
-            TableDefinition table,
+            PlanNode.TableWrite node,
             long writeId,
             long readVersion,
             List<QueryReport> reports) {
+        TableDefinition table = node.table();
         List<ShardWrite> shards = new ArrayList<>();
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>();
         Map<Integer, byte[]> deletedIdsByShard = new TreeMap<>();
@@ -78,12 +82,23 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
         }
 
         List<Integer> keyColumnIds = specification.findMergeKeyColumnIds();
+        boolean hasInsertions = compaction == null && insertedRowCount > 0;
+        KeyHashes keys = null;
+        if (node.readsTable() && table.hasEnforcedKey()) {
+            // An update can give a row another key.
+            hasInsertions = Iterables.any(shards, file -> file.rowCount() > 0);
+            keyColumnIds = requireNonNullElse(
+                    keyColumnIds, table.listEnforcedKeys().getFirst().columnIds());
+            keys = hasInsertions ? KeyHashes.combineParts(List.of(), keyHashes) : null;
+        } else if (keyColumnIds != null && insertedRowCount > 0) {
+            keys = KeyHashes.combineParts(keyColumnIds, keyHashes);
+        }
         WriteFootprint footprint = new WriteFootprint(
                 compaction == null ? readVersion : compaction.catalogVersion(),
                 deletedIdsByShard,
-                compaction == null && insertedRowCount > 0,
+                hasInsertions,
                 keyColumnIds == null ? null : listComparableColumnIds(table, keyColumnIds),
-                keyColumnIds == null || insertedRowCount <= 0 ? null : KeyHashes.combineParts(keyColumnIds, keyHashes),
+                keys,
                 /* inheritsRewriteMarks= */ compaction != null);
         CatalogChange change = new CatalogChange.AppendWrite(
                 table.id(),

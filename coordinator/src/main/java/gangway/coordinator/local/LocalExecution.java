@@ -174,6 +174,11 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     }
 
     @Override
+    public long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
+        return context.reserveSequenceValues(tableId, sequenceId, count);
+    }
+
+    @Override
     public @Nullable Object callServerFunction(String name, List<@Nullable Object> arguments) {
         return context.callServerFunction(name, arguments);
     }

@@ -35,6 +35,8 @@ public final class CatalogFunctions {
     private final CatalogObjects objects;
     private final Supplier<Map<Integer, RelationEntry>> relationsByHashedOid;
     private final Supplier<Map<Integer, FunctionRows>> functionsByOid;
+    private final Supplier<Map<Integer, ConstraintRows.ConstraintEntry>> constraintsByOid;
+    private final Supplier<Map<Integer, ConstraintRows.ConstraintEntry>> keysByIndexOid;
     private final Supplier<Map<Integer, String>> schemasByOid;
     private final Supplier<Map<Integer, String>> rolesByOid;
 
@@ -44,6 +46,12 @@ public final class CatalogFunctions {
         relationsByHashedOid =
                 createIndex(() -> objects.listRelations(oid -> Oids.unpackRelationId(oid) == null), RelationEntry::oid);
         functionsByOid = createIndex(() -> FunctionRows.listFunctions(objects), FunctionRows::getOid);
+        constraintsByOid = createIndex(
+                () -> ConstraintRows.listEntries(objects, objects.listRelations()),
+                ConstraintRows.ConstraintEntry::getOid);
+        keysByIndexOid = createIndex(
+                () -> constraintsByOid.get().values().stream().filter(ConstraintRows.ConstraintEntry::isKey),
+                ConstraintRows.ConstraintEntry::getIndexOid);
         schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
         rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);
     }
@@ -115,6 +123,22 @@ public final class CatalogFunctions {
                         .map(FunctionEntry::formatResult)
                         .or(() -> findFunction(arguments).map(FunctionRows::formatResult));
             case "pg_get_functiondef" -> findFunction(arguments).flatMap(FunctionRows::formatDefinition);
+            case "pg_get_constraintdef" ->
+                Optional.ofNullable(constraintsByOid.get().get(arguments.getInt(0)))
+                        .map(entry ->
+                                entry.formatDefinition(table -> findName("regclass", Oids.getRelationOid(table.id()))
+                                        .orElseThrow()));
+            case "pg_get_indexdef" ->
+                Optional.ofNullable(keysByIndexOid.get().get(arguments.getInt(0)))
+                        .map(entry -> entry.formatIndex(arguments.getCount() > 1 ? arguments.getInt(1) : 0));
+            case "pg_get_serial_sequence" ->
+                findRelation(arguments)
+                        .map(RelationEntry::relation)
+                        .map(relation -> SequenceRows.findSequence(
+                                relation,
+                                relation.columns()
+                                        .get(CatalogView.requireColumnIndex(relation, arguments.getString(1)))))
+                        .map(SequenceRows.SequenceEntry::formatName);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
             // pg_dump removes the last character, which is a semicolon in PostgreSQL.
             case "pg_get_viewdef" ->
@@ -183,12 +207,9 @@ public final class CatalogFunctions {
             case "pg_relation_size" ->
                 findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
-            case "pg_get_constraintdef",
-                    "pg_get_indexdef",
-                    "pg_get_function_sqlbody",
+            case "pg_get_function_sqlbody",
                     "pg_get_partkeydef",
                     "pg_get_ruledef",
-                    "pg_get_serial_sequence",
                     "pg_get_statisticsobjdef_columns",
                     "pg_get_triggerdef",
                     "pg_partition_ancestors",
@@ -243,7 +264,8 @@ public final class CatalogFunctions {
         return switch (identifierType) {
             case "regclass" ->
                 Optional.ofNullable(view.searchRelation(name))
-                        .map(relation -> Oids.getRelationOid(view.getCatalog(), relation.name()));
+                        .map(relation -> Oids.getRelationOid(view.getCatalog(), relation.name()))
+                        .or(() -> SequenceRows.findSequence(view, name).map(SequenceRows.SequenceEntry::getOid));
             case "regnamespace" ->
                 Optional.of(Oids.getSchemaOid(name.getName())).filter(schemasByOid.get()::containsKey);
             case "regrole" -> Optional.of(Oids.getRoleOid(name.getName())).filter(rolesByOid.get()::containsKey);
@@ -271,7 +293,12 @@ public final class CatalogFunctions {
             case "regclass" ->
                 findRelation(oid)
                         .map(entry -> (isVisible(entry) ? "" : Identifiers.quoteIfNeeded(entry.getSchema()) + ".")
-                                + Identifiers.quoteIfNeeded(entry.getName()));
+                                + Identifiers.quoteIfNeeded(entry.getName()))
+                        .or(() -> Optional.ofNullable(keysByIndexOid.get().get(oid))
+                                .map(key -> Identifiers.quoteIfNeeded(
+                                        key.constraint().name())))
+                        .or(() -> SequenceRows.findSequence(view.getCatalog(), oid)
+                                .map(SequenceRows.SequenceEntry::formatName));
             case "regtype" -> PostgresTypes.findType(oid).map(DataType::toString);
             case "regnamespace" ->
                 Optional.ofNullable(schemasByOid.get().get(oid)).map(Identifiers::quoteIfNeeded);

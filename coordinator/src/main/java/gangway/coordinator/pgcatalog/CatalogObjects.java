@@ -101,6 +101,16 @@ record CatalogObjects(ScanRequest request) {
     /** A column, whose {@code number} counts from 1. */
     record ColumnEntry(RelationEntry owner, int number, ColumnDefinition definition) {
         @Nullable
+        String findDefaultText() {
+            return SequenceRows.findDefaultText(owner.relation(), definition);
+        }
+
+        @Nullable
+        String findIdentityKind() {
+            return SequenceRows.findIdentityKind(owner.relation(), definition);
+        }
+
+        @Nullable
         String findComment() {
             return owner.attributes().comments().get(definition.id());
         }

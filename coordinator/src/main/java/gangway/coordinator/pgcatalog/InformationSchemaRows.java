@@ -66,7 +66,7 @@ final class InformationSchemaRows {
                     return describeTypeSize(identifyRelation(column.owner()), type)
                             .set("column_name", column.definition().name())
                             .set("ordinal_position", column.number())
-                            .set("column_default", column.definition().defaultSql())
+                            .set("column_default", column.findDefaultText())
                             .set("is_nullable", formatFlag(column.definition().isNullable()))
                             .set(
                                     "data_type",
@@ -76,7 +76,8 @@ final class InformationSchemaRows {
                             .set("udt_catalog", CatalogView.DATABASE_NAME)
                             .set("udt_schema", CatalogView.SYSTEM_SCHEMA)
                             .set("udt_name", PostgresTypes.getCatalogName(type))
-                            .set("is_identity", "NO")
+                            .set("is_identity", formatFlag(column.findIdentityKind() != null))
+                            .set("identity_generation", column.findIdentityKind())
                             .set("is_generated", "NEVER")
                             .set("is_updatable", formatFlag(column.owner().isTable()));
                 });

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Oids {
     static final int DATABASE = 5;
     static final int ACCESS_METHOD = 2;
+    static final int INDEX_METHOD = 403;
     static final int INTERNAL_LANGUAGE = 12;
     static final int SQL_LANGUAGE = 14;
     static final int DEFAULT_COLLATION = 100;
@@ -100,6 +101,11 @@ public final class Oids {
     /** Returns the identifier of an object that belongs to a relation: a column's default or, for 0, a view's rule. */
     static int getPartOid(int relationOid, int columnNumber) {
         return hashKey("part " + relationOid + " " + columnNumber);
+    }
+
+    /** Returns the identifier of a relation's constraint, index or sequence, as {@code kind} says. */
+    static int getNamedPartOid(int relationOid, String kind, String name) {
+        return hashKey(kind + " " + relationOid + " " + name, 1 << PAYLOAD_BITS);
     }
 
     private static int hashKey(String key) {

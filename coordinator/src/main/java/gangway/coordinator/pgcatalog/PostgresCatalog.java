@@ -95,10 +95,20 @@ public final class PostgresCatalog {
 
     private static Stream<CatalogRow> readRows(String tableName, CatalogObjects objects, SessionDirectory sessions) {
         return switch (tableName) {
-            case "pg_class" -> RelationRows.listClasses(objects);
+            case "pg_class" ->
+                Stream.concat(RelationRows.listClasses(objects), ConstraintRows.listIndexClasses(objects));
             case "pg_attribute" -> RelationRows.listAttributes(objects);
             case "pg_attrdef" -> RelationRows.listDefaults(objects);
-            case "pg_constraint" -> RelationRows.listNotNullConstraints(objects);
+            case "pg_constraint" ->
+                Stream.concat(RelationRows.listNotNullConstraints(objects), ConstraintRows.listConstraints(objects));
+            case "pg_index" -> ConstraintRows.listIndexes(objects);
+            case "pg_indexes" -> ConstraintRows.listIndexTexts(objects);
+            case "pg_sequence" -> SequenceRows.listSequences(objects);
+            case "table_constraints" -> ConstraintRows.listTableConstraints(objects);
+            case "key_column_usage" -> ConstraintRows.listKeyColumns(objects);
+            case "constraint_column_usage" -> ConstraintRows.listUsedColumns(objects);
+            case "referential_constraints" -> ConstraintRows.listReferences(objects);
+            case "check_constraints" -> ConstraintRows.listChecks(objects);
             case "pg_namespace" -> RelationRows.listNamespaces(objects);
             case "pg_default_acl" -> RelationRows.listDefaultPrivileges(objects);
             case "pg_description" -> RelationRows.listDescriptions(objects);

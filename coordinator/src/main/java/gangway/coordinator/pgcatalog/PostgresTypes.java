@@ -23,7 +23,7 @@ public final class PostgresTypes {
 
     private static final ImmutableMap<Integer, DataType> TYPES_BY_OID = Stream.of(TypeKind.values())
             .flatMap(kind -> kind == TypeKind.ARRAY
-                    ? Stream.of(DataType.OID_VECTOR)
+                    ? Stream.of(DataType.OID_VECTOR, DataType.INT2_VECTOR)
                     : Stream.of(DataType.of(kind), DataType.ofArray(DataType.of(kind))))
             .filter(type -> type.getOid() != 0)
             .collect(ImmutableMap.toImmutableMap(DataType::getOid, type -> type));
@@ -82,7 +82,7 @@ public final class PostgresTypes {
 
     /** Returns {@code pg_type.typname}. */
     static String getCatalogName(DataType type) {
-        if (type.equals(DataType.OID_VECTOR)) {
+        if (type.isCatalogVector()) {
             return type.toString();
         }
         return type.elementType() == null ? type.kind().getCatalogName() : "_" + getCatalogName(type.elementType());
@@ -111,7 +111,7 @@ public final class PostgresTypes {
     /** Returns PostgreSQL's name of a type's function with one of the {@link #CONVERSION_SUFFIXES}. */
     static String getFunctionName(DataType type, String suffix) {
         return switch (type.kind()) {
-                    case ARRAY -> type.equals(DataType.OID_VECTOR) ? "oidvector" : "array_";
+                    case ARRAY -> type.isCatalogVector() ? type.toString() : "array_";
                     case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID, JSON, JSONB, VOID ->
                         getCatalogName(type) + "_";
                     default -> getCatalogName(type);

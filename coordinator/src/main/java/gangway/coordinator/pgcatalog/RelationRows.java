@@ -13,6 +13,7 @@ import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.Spread;
+import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.ArrayList;
@@ -74,6 +75,16 @@ final class RelationRows {
                         .set("relpersistence", entry.isTemporary() ? "t" : "p")
                         .set("relkind", entry.isTable() ? "r" : entry.isView() ? "v" : "m")
                         .set("relnatts", entry.relation().columns().size())
+                        .set(
+                                "relhasindex",
+                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.Key.class) > 0)
+                        .set(
+                                "relchecks",
+                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.Check.class))
+                        // psql and pg_dump look for foreign keys only in tables that have triggers.
+                        .set(
+                                "relhastriggers",
+                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.ForeignKey.class) > 0)
                         .set("relispopulated", entry.isPopulated())
                         .set("relreplident", entry.isView() ? "n" : "d")
                         .set(
@@ -103,7 +114,14 @@ final class RelationRows {
                             .set("attndims", type.elementType() == null ? 0 : 1)
                             .set("attstorage", "p")
                             .set("attnotnull", !column.definition().isNullable())
-                            .set("atthasdef", column.definition().defaultSql() != null)
+                            .set("atthasdef", column.findDefaultText() != null)
+                            .set(
+                                    "attidentity",
+                                    switch (column.findIdentityKind()) {
+                                        case null -> "";
+                                        case "ALWAYS" -> "a";
+                                        default -> "d";
+                                    })
                             .set("attislocal", true)
                             .set("attcollation", PostgresTypes.getCollationOid(type));
                 });
@@ -112,14 +130,16 @@ final class RelationRows {
     /** {@code adbin} holds SQL text, which {@code pg_get_expr} returns unchanged. */
     static Stream<CatalogRow> listDefaults(CatalogObjects objects) {
         return objects.listRelations("adrelid")
-                .filter(entry -> Iterables.any(entry.relation().columns(), column -> column.defaultSql() != null))
+                .filter(entry -> Iterables.any(
+                        entry.relation().columns(),
+                        column -> SequenceRows.findDefaultText(entry.relation(), column) != null))
                 .flatMap(RelationEntry::listColumns)
-                .filter(column -> column.definition().defaultSql() != null)
+                .filter(column -> column.findDefaultText() != null)
                 .map(column -> new CatalogRow()
                         .set("oid", Oids.getPartOid(column.owner().oid(), column.number()))
                         .set("adrelid", column.owner().oid())
                         .set("adnum", column.number())
-                        .set("adbin", column.definition().defaultSql()));
+                        .set("adbin", column.findDefaultText()));
     }
 
     static Stream<CatalogRow> listNotNullConstraints(CatalogObjects objects) {
@@ -223,7 +243,9 @@ final class RelationRows {
                         .set("schemaname", entry.getSchema())
                         .set("tablename", entry.getName())
                         .set("tableowner", entry.attributes().owner())
-                        .set("hasindexes", false)
+                        .set(
+                                "hasindexes",
+                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.Key.class) > 0)
                         .set("hasrules", false)
                         .set("hastriggers", false)
                         .set("rowsecurity", false));

@@ -111,10 +111,15 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listAccessMethods() {
-        return Stream.of(new CatalogRow()
-                .set("oid", Oids.ACCESS_METHOD)
-                .set("amname", Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue())
-                .set("amtype", "t"));
+        return Stream.of(
+                new CatalogRow()
+                        .set("oid", Oids.ACCESS_METHOD)
+                        .set("amname", Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue())
+                        .set("amtype", "t"),
+                new CatalogRow()
+                        .set("oid", Oids.INDEX_METHOD)
+                        .set("amname", "btree")
+                        .set("amtype", "i"));
     }
 
     static Stream<CatalogRow> listCollations() {

@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.DataType;
@@ -13,6 +14,7 @@ import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Portal;
 import gangway.coordinator.session.PreparedStatement;
 import gangway.coordinator.session.Session;
+import gangway.coordinator.session.StatementBatch;
 import gangway.coordinator.session.ValueFormats;
 import gangway.expression.text.TextCodec;
 import java.util.ArrayList;
@@ -36,8 +38,13 @@ final class ExtendedQueryHandler {
     private final ResultSender resultSender;
     private @Nullable SuspendedFetch suspendedFetch;
 
-    /** The tag of the latest Execute message. If Sync follows, the commit may run the statement again. */
-    private @Nullable String withheldTag;
+    /** The outcome of the latest Execute message. If Sync follows, the commit may run the statement again. */
+    private @Nullable WithheldResult withheldResult;
+
+    /** The writes that wait for the client's next statements. While there is one, no result is withheld. */
+    private @Nullable PipelinedBatch batch;
+
+    private record WithheldResult(Portal portal, StatementResult result, long maxRowCount) {}
 
     ExtendedQueryHandler(MessageWriter writer, Session session, ResultSender resultSender) {
         this.writer = writer;
@@ -59,14 +66,21 @@ final class ExtendedQueryHandler {
                                             () -> SqlException.createUnsupported("parameter type with OID " + oid)));
         }
         message.requireEnd();
+        if (!name.isEmpty()) {
+            // The statement must not exist if an earlier one fails.
+            finishPendingWrites();
+        }
         session.prepareStatement(name, sql, parameterTypes);
-        writer.writeSignal(Signal.PARSE_COMPLETE);
+        sendReply(() -> writer.writeSignal(Signal.PARSE_COMPLETE));
     }
 
     void handleBind(ClientMessage message) {
         String portalName = message.readString();
         String statementName = message.readString();
         PreparedStatement statement = session.getPreparedStatements().getStatement(statementName);
+        if (!portalName.isEmpty() || !canJoinBatch(statement)) {
+            finishPendingWrites();
+        }
         session.startBinding(statement);
         List<DataType> types = statement.parameterTypes();
         ValueFormats parameterFormats = readFormats(message);
@@ -90,7 +104,7 @@ final class ExtendedQueryHandler {
         message.requireEnd();
 
         session.bindPortal(portalName, statementName, parameters, resultFormats);
-        writer.writeSignal(Signal.BIND_COMPLETE);
+        sendReply(() -> writer.writeSignal(Signal.BIND_COMPLETE));
     }
 
     private @Nullable Object readParameter(ClientMessage message, DataType type, boolean isBinary) {
@@ -124,7 +138,7 @@ final class ExtendedQueryHandler {
         switch (kind) {
             case 'S' -> {
                 PreparedStatement statement = session.describeStatement(name);
-                writer.writeParameterDescription(statement.parameterTypes());
+                sendReply(() -> writer.writeParameterDescription(statement.parameterTypes()));
                 describeColumns(statement.columns(), ValueFormats.TEXT);
             }
             case 'P' -> {
@@ -137,11 +151,10 @@ final class ExtendedQueryHandler {
     }
 
     private void describeColumns(@Nullable List<ResultColumn> columns, ValueFormats formats) {
-        if (columns == null) {
-            writer.writeSignal(Signal.NO_DATA);
-        } else {
-            writer.writeRowDescription(columns, formats);
-        }
+        sendReply(
+                columns == null
+                        ? () -> writer.writeSignal(Signal.NO_DATA)
+                        : () -> writer.writeRowDescription(columns, formats));
     }
 
     void handleExecute(ClientMessage message) {
@@ -149,15 +162,45 @@ final class ExtendedQueryHandler {
         int rowLimit = message.readInt();
         message.requireEnd();
         Portal portal = session.getPortals().getPortal(name);
-        long maxRowCount = rowLimit > 0 ? rowLimit : RowStream.ALL_ROWS;
+        // The JDBC driver limits the rows of a statement that returns none to 1.
+        long maxRowCount = rowLimit > 0 && portal.getColumns() != null ? rowLimit : RowStream.ALL_ROWS;
+        boolean canWait = name.isEmpty()
+                && maxRowCount == RowStream.ALL_ROWS
+                && !portal.isStarted()
+                && !(batch != null && batch.endsWithPortal(portal));
+        if (!canWait || !canJoinBatch(portal.getStatement())) {
+            finishPendingWrites();
+        }
+        if (canWait && (batch != null || StatementBatch.canStartWith(portal.getStatement()))) {
+            if (batch == null) {
+                batch = new PipelinedBatch(session.openBatch(), resultSender);
+            }
+            batch.addPortal(portal);
+        } else {
+            executePortal(portal, maxRowCount);
+        }
+    }
+
+    private void executePortal(Portal portal, long maxRowCount) {
         SuspendedFetch previousFetch = suspendedFetch;
         discardPrefetchedRows();
         StatementResult result = session.executePortal(portal);
         if (!(result instanceof StatementResult.Rows rows)) {
-            withheldTag = resultSender.transferData(result);
-            return;
+            withheldResult = new WithheldResult(
+                    portal, new StatementResult.Command(resultSender.transferData(result)), maxRowCount);
+        } else if (rows.canBeWithheld() && session.canRetry()) {
+            withheldResult = new WithheldResult(portal, rows, maxRowCount);
+        } else {
+            session.preventRetry();
+            sendRows(
+                    portal,
+                    rows,
+                    maxRowCount,
+                    previousFetch == null ? 0 : previousFetch.sendPrefetchedRows(portal, maxRowCount, writer));
         }
-        long sentRowCount = previousFetch == null ? 0 : previousFetch.sendPrefetchedRows(portal, maxRowCount, writer);
+    }
+
+    private void sendRows(Portal portal, StatementResult.Rows rows, long maxRowCount, long sentRowCount) {
         long rowCount = sentRowCount + resultSender.sendRows(rows, portal.getFormats(), maxRowCount - sentRowCount);
         if (rowCount == maxRowCount) {
             suspendedFetch = new SuspendedFetch(portal, rows, maxRowCount);
@@ -167,21 +210,96 @@ final class ExtendedQueryHandler {
         }
     }
 
-    void handleSync() {
-        String tag = withheldTag;
-        withheldTag = null;
-        String newTag = session.finishRequest();
-        if (tag != null) {
-            resultSender.writeCompletion(requireNonNullElse(newTag, tag));
+    private void sendResult(WithheldResult withheld, StatementResult result) {
+        if (result instanceof StatementResult.Rows rows) {
+            sendRows(withheld.portal(), rows, withheld.maxRowCount(), 0);
+        } else {
+            resultSender.writeCompletion(result.getWriteTag());
         }
     }
 
-    /** Must precede every message but Sync. */
-    void sendWithheldTag() {
-        if (withheldTag != null) {
-            resultSender.writeCompletion(withheldTag);
-            withheldTag = null;
+    void handleSync() {
+        if (batch != null && !batch.isSingleMessage()) {
+            takeBatch().runAndReply(statements -> {
+                session.executeBatch(statements);
+                var _ = session.finishRequest();
+            });
+            return;
+        }
+
+        startOnlyPortal();
+        WithheldResult withheld = withheldResult;
+        withheldResult = null;
+        if (withheld == null) {
+            var _ = session.finishRequest();
+            return;
+        }
+        if (withheld.result() instanceof StatementResult.Rows) {
+            // The commit closes the portal.
+            withheld.portal().releaseResult();
+        }
+        try (StatementResult result = withheld.result();
+                StatementResult newResult = session.finishRequest()) {
+            sendResult(withheld, requireNonNullElse(newResult, result));
+        }
+    }
+
+    /** Must precede every message. Sync completes the pending writes itself, and Parse, Bind and Execute may extend them. */
+    void prepareForMessage(char type) {
+        if (type != 'S' && (batch == null || "PBDE".indexOf(type) < 0 || batch.hasTooManyReplies())) {
+            finishPendingWrites();
+        }
+    }
+
+    /** Returns {@code failure}, that of the latest message, unless a statement that precedes it in a batch fails. */
+    Throwable findFirstFailure(Throwable failure) {
+        try {
+            if (batch != null) {
+                session.runEarlierStatements(this::finishPendingWrites);
+            }
+            return failure;
+        } catch (SqlException earlierFailure) {
+            return earlierFailure;
+        }
+    }
+
+    /** Runs the batch, and sends all replies so far. Their statements must not run again. */
+    private void finishPendingWrites() {
+        if (batch != null) {
+            takeBatch().runAndReply(session::executeBatch);
             session.preventRetry();
+        }
+        WithheldResult withheld = withheldResult;
+        if (withheld != null) {
+            withheldResult = null;
+            session.preventRetry();
+            sendResult(withheld, withheld.result());
+        }
+    }
+
+    /** A statement that has no others to wait for runs like any other. */
+    private void startOnlyPortal() {
+        if (batch != null) {
+            executePortal(takeBatch().takeOnlyPortal(), RowStream.ALL_ROWS);
+        }
+    }
+
+    private boolean canJoinBatch(PreparedStatement statement) {
+        return batch != null && batch.canAdd(statement);
+    }
+
+    private PipelinedBatch takeBatch() {
+        PipelinedBatch taken = requireNonNull(batch);
+        batch = null;
+        return taken;
+    }
+
+    /** Sends a reply now or, during a batch, after the replies of its statements so far. */
+    private void sendReply(Runnable reply) {
+        if (batch == null) {
+            reply.run();
+        } else {
+            batch.addReply(reply);
         }
     }
 

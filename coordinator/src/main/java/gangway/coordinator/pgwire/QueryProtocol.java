@@ -57,13 +57,16 @@ final class QueryProtocol {
     }
 
     private void handleMessage(ClientMessage message) {
+        boolean isDispatched = false;
         try {
             message.setEncoding(writer.getEncoding());
+            extendedQueries.prepareForMessage(message.getType());
+            isDispatched = true;
             dispatchMessage(message);
         } catch (FatalException | ClientDisconnectedException exception) {
             throw exception;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError failure) {
-            SqlError error = session.failRequest(failure);
+            SqlError error = session.failRequest(extendedQueries.findFirstFailure(failure));
             if (session.isTerminated()) {
                 throw new FatalException(error.state(), error.message());
             }
@@ -71,7 +74,7 @@ final class QueryProtocol {
             isSkippingToSync = true;
         }
         session.suspendRequest();
-        if (message.getType() == 'Q' || message.getType() == 'F' || message.getType() == 'S') {
+        if (isDispatched && (message.getType() == 'Q' || message.getType() == 'F' || message.getType() == 'S')) {
             isSkippingToSync = false;
             sendReadyForQuery();
         } else if (isSkippingToSync) {
@@ -81,9 +84,7 @@ final class QueryProtocol {
     }
 
     private void dispatchMessage(ClientMessage message) {
-        if (message.getType() != 'S') {
-            extendedQueries.sendWithheldTag();
-        }
+
         switch (message.getType()) {
             case 'Q' -> handleQuery(message);
             case 'P' -> extendedQueries.handleParse(message);
@@ -111,22 +112,38 @@ final class QueryProtocol {
         Iterator<Supplier<StatementResult>> statements =
                 session.parseScript(sql).iterator();
         while (statements.hasNext()) {
-            String tag;
             try (StatementResult result = statements.next().get()) {
-                if (result instanceof StatementResult.Rows rows) {
-                    writer.writeRowDescription(rows.columns(), new ValueFormats(List.of(rows.isBinary())));
+                if (statements.hasNext()) {
+                    resultSender.writeCompletion(transferData(result));
+                } else {
+                    finishQuery(result);
                 }
-                tag = resultSender.transferData(result);
             }
-            if (!statements.hasNext()) {
-                // The last tag confirms the commit, so it must follow it.
-                tag = requireNonNullElse(session.finishRequest(), tag);
-            }
-            resultSender.writeCompletion(tag);
             if (statements.hasNext()) {
                 TeamCarriers.yieldIfDue();
             }
         }
+    }
+
+    /** The last tag confirms the commit, so it must follow it. So do the rows of a write that a conflict may repeat. */
+    private void finishQuery(StatementResult result) {
+        if (result.canBeWithheld() && session.canRetry()) {
+            try (StatementResult newResult = session.finishRequest()) {
+                resultSender.writeCompletion(transferData(requireNonNullElse(newResult, result)));
+            }
+            return;
+        }
+        String tag = transferData(result);
+        session.preventRetry();
+        var _ = session.finishRequest();
+        resultSender.writeCompletion(tag);
+    }
+
+    private String transferData(StatementResult result) {
+        if (result instanceof StatementResult.Rows rows) {
+            writer.writeRowDescription(rows.columns(), new ValueFormats(List.of(rows.isBinary())));
+        }
+        return resultSender.transferData(result);
     }
 
     private void sendReadyForQuery() {

@@ -34,9 +34,18 @@ public record AnalyzedQuery(
         return new AnalyzedQuery(sql, prepared, searchPath, literalRows, tableSource, newIsMaintenance);
     }
 
-    /** Returns null for a write. */
+    PreparedQuery.WriteTarget getWriteTarget() {
+        return requireNonNull(prepared.findWriteTarget());
+    }
+
+    /** Returns whether this is a query, or a write with {@code RETURNING}. */
+    public boolean returnsRows() {
+        return prepared.findWriteTarget() == null || !prepared.getColumns().isEmpty();
+    }
+
+    /** Returns null for a write without {@code RETURNING}. */
     public @Nullable List<ResultColumn> findColumns() {
-        return prepared.findWriteTarget() == null ? getColumns() : null;
+        return returnsRows() ? getColumns() : null;
     }
 
     List<ResultColumn> getColumns() {

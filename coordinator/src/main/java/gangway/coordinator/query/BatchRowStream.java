@@ -1,10 +1,14 @@
 package gangway.coordinator.query;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.TeamCarriers;
+import gangway.coordinator.state.SessionMemory;
 import gangway.engine.context.BatchReader;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** A row stream over a sequence of batches. */
@@ -44,6 +48,27 @@ final class BatchRowStream implements RowStream {
         this.reader = reader;
         this.onClose = onClose;
         batch = NO_ROWS;
+    }
+
+    /** Reads all of {@code source} into memory, and closes it. */
+    static BatchRowStream copyRows(RowStream source, List<ResultColumn> columns, SessionMemory memory) {
+        BatchBuilder rows = new BatchBuilder(Lists.transform(columns, ResultColumn::type));
+        SessionMemory.Allocation allocation = memory.openAllocation();
+        try (source) {
+            source.readRows(ALL_ROWS, (batch, rowIndex) -> {
+                rows.appendRange(batch, rowIndex, 1);
+                allocation.resize(rows.getRetainedBytes());
+            });
+        } catch (RuntimeException exception) {
+            allocation.close();
+            throw exception;
+        }
+        return new BatchRowStream(rows.build(), allocation::close);
+    }
+
+    @Override
+    public boolean isInMemory() {
+        return reader.equals(NO_BATCHES);
     }
 
     @Override

@@ -21,7 +21,7 @@ final class ColumnDefaults {
             int inputIndex = inputColumns.indexOf(column);
             Expression value = inputIndex >= 0
                     ? new Expression.ColumnReference(inputIndex, column.type())
-                    : Analyzer.analyzeDefault(column);
+                    : Analyzer.analyzeDefault(table, column);
             evaluators.add(Evaluator.compile(value, context));
         }
     }

@@ -1,56 +1,114 @@
 package gangway.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.coordinator.state.SessionMemory;
+import gangway.coordinator.state.SessionState;
+import gangway.expression.EvaluationContext;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.RowChecker;
+import gangway.sql.analysis.CheckConstraints;
+import gangway.sql.analysis.RowLogic;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
- * per row; buffering them makes the batch one ticket and one file per shard.
+ * per row; buffering them makes the batch one ticket and one file per shard. It also takes the upserts of one table whose
+ * outcome is {@linkplain ChangeTemplate#isPredictable predictable}.
  */
 final class InsertBuffer {
     private static final long MAX_BUFFERED_BYTES = 64L << 20;
 
-    private record TableRows(String sql, TableDefinition table, BatchBuilder rows) {}
+    private record TableRows(String sql, TableDefinition table, RowChecker checker, BatchBuilder rows) {}
 
+    /** The writers hold all of these rows as objects. */
+    private static final long MAX_UPSERT_BYTES = 4L << 20;
+
+    private static final int MAX_UPSERT_SHAPE_COUNT = 64;
+
+    /** {@code queries} has each analysis once. Each row of {@code input} is one statement. */
+    private record Upserts(ChangeInput input, List<AnalyzedQuery> queries, EvaluationContext context) {}
+
+    private final SessionState session;
+    private @Nullable Upserts upserts;
+    private long upsertBytes;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
     private final SessionMemory memory;
     private SessionMemory.@Nullable Allocation allocation;
     private long bufferedBytes;
 
-    InsertBuffer(TicketClient tickets, SessionMemory memory) {
-        this.memory = memory;
+    InsertBuffer(TicketClient tickets, SessionState session) {
+        this.session = session;
+        memory = session.getMemory();
         this.tickets = tickets;
     }
 
     /** Copies complete rows of {@code table}. Constraints are checked now, so that the offending statement fails. */
-    void appendRows(String sql, TableDefinition table, Batch batch) {
-        table.checkNotNullConstraints(batch);
+    void appendRows(String sql, TableDefinition table, Batch batch, EvaluationContext context) {
         TableRows bufferedRows = rowsByTableId.get(table.id());
         if (bufferedRows != null && bufferedRows.table().schemaVersion() != table.schemaVersion()) {
             flushRows();
         }
-        BatchBuilder rows = rowsByTableId
-                .computeIfAbsent(table.id(), _ -> new TableRows(sql, table, new BatchBuilder(table.getColumnTypes())))
-                .rows();
+        TableRows tableRows = rowsByTableId.computeIfAbsent(
+                table.id(),
+                _ -> new TableRows(
+                        sql,
+                        table,
+                        new RowChecker(table, CheckConstraints.compileChecks(table, context), context),
+                        new BatchBuilder(table.getColumnTypes())));
+        tableRows.checker().checkRows(batch);
+        BatchBuilder rows = tableRows.rows();
         bufferedBytes -= rows.getRetainedBytes();
         rows.appendBatch(batch);
         bufferedBytes += rows.getRetainedBytes();
+        flushIfFull();
+    }
+
+    /** Takes the checked rows of {@code statements}. */
+    @SuppressWarnings(
+            "ReferenceEquality") // Statements that differ only in their values share the analysis of the plan cache.
+    void appendUpserts(ChangeInput input, List<RowStatement> statements, EvaluationContext context) {
+        if (upserts != null && !upserts.input().getTable().equals(input.getTable())) {
+            flushRows();
+        }
+        if (upserts == null) {
+            upserts = new Upserts(new ChangeInput(input.getTable()), new ArrayList<>(), context);
+        }
+        for (RowStatement statement : statements) {
+            RowLogic logic = statement.query().getWriteTarget().rowLogic();
+            if (!Iterables.any(
+                    upserts.queries(), query -> query.getWriteTarget().rowLogic() == logic)) {
+                upserts.queries().add(statement.query());
+            }
+        }
+        upserts.input().addInput(input, upserts.input().getRows().size());
+        upsertBytes += input.estimateBytes();
+        flushIfFull();
+    }
+
+    private void flushIfFull() {
         if (allocation == null) {
             allocation = memory.openAllocation();
         }
-        if (bufferedBytes > MAX_BUFFERED_BYTES || !allocation.tryGrow(bufferedBytes)) {
+        if (bufferedBytes > MAX_BUFFERED_BYTES
+                || upsertBytes > MAX_UPSERT_BYTES
+                || (upserts != null && upserts.queries().size() > MAX_UPSERT_SHAPE_COUNT)
+                || !allocation.tryGrow(bufferedBytes + upsertBytes)) {
             flushRows();
         }
     }
 
     boolean hasRows(TableDefinition table) {
-        return rowsByTableId.containsKey(table.id());
+        return rowsByTableId.containsKey(table.id())
+                || (upserts != null && upserts.input().getTable().id() == table.id());
     }
 
     void flushRows() {
@@ -58,12 +116,23 @@ final class InsertBuffer {
             tickets.insertRows(
                     tableRows.sql(), tableRows.table(), tableRows.rows().build());
         }
+        if (upserts != null) {
+            var _ = new ChangeRunner(session, tickets)
+                    .storeChanges(
+                            upserts.input(),
+                            upserts.queries(),
+                            ChangeInput.Output.NOTHING,
+                            upserts.context(),
+                            requireNonNull(allocation));
+        }
         discardRows();
     }
 
     void discardRows() {
         rowsByTableId.clear();
         bufferedBytes = 0;
+        upserts = null;
+        upsertBytes = 0;
         if (allocation != null) {
             allocation.close();
             allocation = null;

@@ -76,6 +76,9 @@ public record QueryInvocation(
 
     /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */
     public QuerySpecification.Work createDetachedWork(Settings settings) {
+        if (query.prepared().findWriteTarget() != null && query.returnsRows()) {
+            throw SqlException.createUnsupported("RETURNING in a statement without a connection");
+        }
         LocalPlan localPlan = bound.findLocalPlan();
         if (localPlan == null) {
             return createDistributedWork(settings);
@@ -86,9 +89,13 @@ public record QueryInvocation(
                     () -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))));
         }
         Batch rows = tryComputeInsertedRows(localPlan);
-        return rows == null
-                ? createDistributedWork(settings)
-                : TicketClient.createInsertWork(target.table(), rows, settings);
+        if (rows == null) {
+            return createDistributedWork(settings);
+        }
+        return bound.getWriteRules().changes().isEmpty()
+                ? TicketClient.createInsertWork(target.table(), rows, settings)
+                : ChangeInput.fromInsert(target.table(), bound.getWriteRules(), rows)
+                        .createWork(ChangeInput.Output.NOTHING, settings, context);
     }
 
     /** Returns the rows of a write, or null if it generates more than the session can hold. The workers must then run it. */

@@ -12,7 +12,6 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.audit.AuditWriter;
 import gangway.coordinator.cluster.Blocking;
-import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
@@ -24,7 +23,6 @@ import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
-import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
@@ -47,16 +45,25 @@ public final class QueryRunner {
     private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES =
             ImmutableSet.of("0A", "22", "3F", "40", "42", "72");
 
+    /** A write with more returned rows sends them before its commit, and so is not repeated if that fails. */
+    private static final long MAX_WITHHELD_ROW_COUNT = 10_000;
+
     private final SessionState session;
     private final SessionDirectory directory;
     private final TicketClient tickets;
     private final InsertBuffer insertBuffer;
+    private final BatchRunner batches;
 
     public QueryRunner(SessionState session, SessionDirectory directory) {
         this.session = session;
         this.directory = directory;
         tickets = new TicketClient(session, this::bindAgain);
-        insertBuffer = new InsertBuffer(tickets, session.getMemory());
+        insertBuffer = new InsertBuffer(tickets, session);
+        batches = new BatchRunner(session, this, insertBuffer);
+    }
+
+    public BatchRunner getBatches() {
+        return batches;
     }
 
     TicketClient getTickets() {
@@ -210,11 +217,24 @@ public final class QueryRunner {
         if (target == null) {
             return runQuery(query, parameters);
         }
-        // The 0 is the object identifier that PostgreSQL once reported.
-        String command = target.operation() == PlanNode.TableWrite.Operation.INSERT
-                ? "INSERT 0"
-                : target.operation().name();
-        return new StatementResult.Command(command + " " + runWrite(query, parameters));
+        checkReturning(query);
+        if (!session.getTransaction().isSingleStatement()
+                && ChangeTemplate.isPredictable(query)
+                && batches.tryRunBatch(List.of(new RowStatement(query, parameters)))
+                        instanceof List<StatementResult> results) {
+            session.getRecorder().noteQuery(session.getCatalogView(), query.prepared());
+            return results.getFirst();
+        }
+        return executeWrite(query, parameters).toResult();
+    }
+
+    void checkReturning(AnalyzedQuery query) {
+        if (query.returnsRows() && !session.getRequestIds().getLatestId().isEmpty()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "RETURNING with gangway.request_id is not supported, because a repeat could not return the rows",
+                    "Read the rows with a separate query.");
+        }
     }
 
     /** Starts a query, and returns when its first rows can be read. */
@@ -268,6 +288,12 @@ public final class QueryRunner {
 
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        WriteOutcome outcome = executeWrite(query, parameters);
+        outcome.toResult().close();
+        return outcome.rowCount();
+    }
+
+    private WriteOutcome executeWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
         session.requireConnection();
         if (!insertBuffer.hasRows(
                 requireNonNull(query.prepared().findWriteTarget()).table())) {
@@ -285,19 +311,43 @@ public final class QueryRunner {
         Batch rows = localPlan == null ? null : invocation.tryComputeInsertedRows(localPlan);
         if (rows == null) {
             insertBuffer.flushRows();
-            TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
-            try (QueryHandle handle = submitted.handle()) {
-                long rowCount = tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
-                recordUnplannedTables(submitted);
-                return rowCount;
+            return runDistributedWrite(invocation);
+        }
+        // The statement must wait for the check of its keys.
+        if (target.table().hasEnforcedKey() || query.returnsRows()) {
+            insertBuffer.flushRows();
+            try (SessionMemory.Allocation _ = invocation.reserveInsertMemory(rows)) {
+                return new ChangeRunner(session, tickets).runInsert(invocation, rows);
             }
         }
         if (rows.rowCount() > 0) {
             try (SessionMemory.Allocation _ = invocation.reserveInsertMemory(rows)) {
-                insertBuffer.appendRows(query.sql(), target.table(), rows);
+                insertBuffer.appendRows(query.sql(), target.table(), rows, invocation.context());
             }
         }
-        return rows.rowCount();
+        return new WriteOutcome(query, rows.rowCount(), null);
+    }
+
+    private WriteOutcome runDistributedWrite(QueryInvocation invocation) {
+        TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
+        RowStream rows = null;
+        try {
+            long rowCount =
+                    tickets.awaitWrite(submitted.handle(), invocation.query().listWritePrivileges());
+            recordUnplannedTables(submitted);
+            rows = invocation.query().returnsRows() ? tickets.awaitRows(submitted.handle()) : null;
+            AnalyzedQuery query = submitted.getInvocation().query();
+            return new WriteOutcome(
+                    query,
+                    rowCount,
+                    rows == null || rowCount > MAX_WITHHELD_ROW_COUNT
+                            ? rows
+                            : BatchRowStream.copyRows(rows, query.getColumns(), session.getMemory()));
+        } finally {
+            if (rows == null) {
+                submitted.handle().close();
+            }
+        }
     }
 
     /** A table counts as used even if the optimizer has removed it from the plan. */

@@ -24,6 +24,11 @@ public interface RowStream extends AutoCloseable {
         return new BatchRowStream(new Batch(0));
     }
 
+    /** Returns whether reading the rows can neither wait nor fail. */
+    default boolean isInMemory() {
+        return false;
+    }
+
     /** Waits until the coordinator has stored all unread rows. Throws if the query fails. */
     default void awaitStoredRows() {}
 

@@ -90,6 +90,8 @@ final class StatementContext implements EvaluationContext {
             case "gangway_stage_table" -> new BackupFunctions(session).stageTable(arguments);
             case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
             case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);
+            case "nextval", "currval", "setval" -> new SequenceFunctions(session, view).callFunction(name, arguments);
+            case "lastval" -> session.getSequences().getLatestValue();
             default -> {
                 if (catalogFunctions == null) {
                     catalogFunctions = new CatalogFunctions(view);
@@ -97,6 +99,11 @@ final class StatementContext implements EvaluationContext {
                 yield catalogFunctions.callFunction(name, arguments);
             }
         };
+    }
+
+    @Override
+    public long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
+        return new SequenceFunctions(session, view).reserveValues(tableId, sequenceId, count);
     }
 
     private boolean signalSession(int processId, boolean isTermination) {

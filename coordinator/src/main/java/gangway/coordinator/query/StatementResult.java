@@ -11,10 +11,21 @@ public sealed interface StatementResult extends AutoCloseable {
     @Override
     default void close() {}
 
+    /** Returns the command tag of a write or a schema change. */
+    default String getWriteTag() {
+        return this instanceof Rows rows ? rows.command() : ((Command) this).tag();
+    }
+
+    /** Returns whether the result can wait until its transaction has committed, or has run again. */
+    default boolean canBeWithheld() {
+        return this instanceof Command
+                || (this instanceof Rows rows && rows.stream().isInMemory());
+    }
+
     /** The statement is complete. {@code tag} is PostgreSQL's command tag, or empty for the empty statement. */
     record Command(String tag) implements StatementResult {}
 
-    /** Rows to read. {@code command} is the first word of the command tag. {@code isBinary} applies to simple queries. */
+    /** Rows to read. {@code command} is the command tag of a write, or its first word. {@code isBinary} applies to simple queries. */
     record Rows(String command, List<ResultColumn> columns, RowStream stream, boolean isBinary)
             implements StatementResult {
         public Rows(String command, List<ResultColumn> columns, RowStream stream) {

@@ -160,20 +160,23 @@ final class TicketClient {
     QueryHandle submitInput(
             String sql, TableDefinition table, QuerySpecification.Work work, Consumer<AccessControl> authorization) {
         session.getCatalogView().requireOutsideSnapshot(table);
-        return submitWork(
-                sql, work, table, authorization.andThen(access -> access.requirePrivilege(table, Privilege.INSERT)));
+        return submitWork(sql, work, table, view -> {
+            authorization.accept(view.getAccess());
+            view.getAccess().requirePrivilege(table, Privilege.INSERT);
+        });
     }
 
     /** Submits work that reads and writes no table, and that no other coordinator could adopt. */
     QueryHandle submitTask(String sql, QuerySpecification.Work work, Consumer<AccessControl> authorization) {
-        return submitWork(sql, work, null, authorization);
+        return submitWork(sql, work, null, view -> authorization.accept(view.getAccess()));
     }
 
-    private QueryHandle submitWork(
+    /** Submits work that writes {@code table}, unless that is null. {@code authorization} runs at the grant. */
+    QueryHandle submitWork(
             String sql,
             QuerySpecification.Work work,
             @Nullable TableDefinition table,
-            Consumer<AccessControl> authorization) {
+            Consumer<CatalogView> authorization) {
         CatalogView view = session.getCatalogView();
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
@@ -195,8 +198,7 @@ final class TicketClient {
                 settings.getStatementTimeoutMillis(),
                 work,
                 catalog -> {
-                    authorization.accept(
-                            session.createCatalogView(catalog, settings).getAccess());
+                    authorization.accept(session.createCatalogView(catalog, settings));
                     return true;
                 },
                 null));

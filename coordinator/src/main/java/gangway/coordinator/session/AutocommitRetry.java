@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a write or schema change again after a conflict, if it is its transaction's only statement. Its client has then
+ * Runs a write or schema change again after a conflict, if it is its transaction's only statement or batch. Its client has then
  * seen nothing of the failed run.
  */
 final class AutocommitRetry {
@@ -55,24 +55,31 @@ final class AutocommitRetry {
         return runUntilDone(execution);
     }
 
+    boolean canRunAgain() {
+        return write != null
+                && write.transactionId() == transaction.getSavepointId()
+                && transaction.isSingleStatement();
+    }
+
     void forgetWrite() {
         write = null;
     }
 
-    /** Commits an implicit transaction. Returns the new command tag if its statement ran again, and otherwise null. */
+    /** Commits an implicit transaction. Returns the new result if its statement ran again, and otherwise null. */
     @Nullable
-    String commitTransaction() {
-        String tag = null;
+    StatementResult commitTransaction() {
+        StatementResult result = null;
         while (true) {
             try {
                 transactionControl.commit();
                 write = null;
-                return tag;
+                return result;
             } catch (SqlException exception) {
+                if (result != null) {
+                    result.close();
+                }
                 restartOrThrow(exception);
-                tag = ((StatementResult.Command)
-                                runUntilDone(requireNonNull(write).execution()))
-                        .tag();
+                result = runUntilDone(requireNonNull(write).execution());
             }
         }
     }
@@ -88,11 +95,9 @@ final class AutocommitRetry {
     }
 
     private void restartOrThrow(SqlException failure) {
-        if (write == null
-                || write.transactionId() != transaction.getSavepointId()
-                || !transaction.isSingleStatement()
+        if (!canRunAgain()
                 || runCount == MAX_RUN_COUNT
-                || !isConflict(failure, write.statement())) {
+                || !isConflict(failure, requireNonNull(write).statement())) {
             throw failure;
         }
         transactionControl.restart(failure.getError());

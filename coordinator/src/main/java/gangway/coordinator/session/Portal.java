@@ -42,7 +42,11 @@ public final class Portal {
         return PreparedStatements.estimateRetainedBytes(statement) + 2 * Values.estimateVariableBytes(parameters);
     }
 
-    PreparedStatement getStatement() {
+    List<@Nullable Object> getParameters() {
+        return parameters;
+    }
+
+    public PreparedStatement getStatement() {
         return statement;
     }
 
@@ -70,13 +74,22 @@ public final class Portal {
         } else if (!(result instanceof StatementResult.Rows)) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }
-        if (result instanceof StatementResult.Rows rows && !describesColumns(rows.columns())) {
-            throw new SqlException(PreparedStatement.RESULT_TYPE_CHANGED);
-        }
+        checkColumns(result);
         return result;
     }
 
-    boolean isStarted() {
+    void checkColumns(StatementResult outcome) {
+        if (outcome instanceof StatementResult.Rows rows && !describesColumns(rows.columns())) {
+            throw new SqlException(PreparedStatement.RESULT_TYPE_CHANGED);
+        }
+    }
+
+    /** Passes the result, if the portal has started, to the caller. The portal cannot run again. */
+    public void releaseResult() {
+        result = new StatementResult.Command("");
+    }
+
+    public boolean isStarted() {
         return result != null;
     }
 

@@ -60,7 +60,7 @@ public record PreparedStatement(
         return requireNonNull(query, "query");
     }
 
-    boolean isWrite() {
+    public boolean isWrite() {
         return syntax != null
                 ? WriteRecorder.isWrite(syntax)
                 : query != null && query.prepared().findWriteTarget() != null;

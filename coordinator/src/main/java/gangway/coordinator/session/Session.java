@@ -199,9 +199,31 @@ public final class Session implements AutoCloseable {
         return portal.resumeExecution(dispatcher);
     }
 
+    /** Returns an empty batch, which the caller closes. */
+    public StatementBatch openBatch() {
+        return new StatementBatch(state, dispatcher);
+    }
+
+    /** Runs the portals of {@code batch}, which then has the results of those that succeeded. */
+    public void executeBatch(StatementBatch batch) {
+        state.startStatement(batch.getPortals().getFirst().getStatement().sql());
+        state.getTransaction().recordExecution(/* isPartOfScript= */ false);
+        dispatcher.executeBatch(batch);
+    }
+
+    /** Runs the statements that precede the current one in a pipeline, although that has already failed. */
+    public void runEarlierStatements(Runnable execution) {
+        state.getRecorder().runEarlierStatements(execution);
+    }
+
     /** Declares that the client has the result of the latest statement, which therefore must not run again. */
     public void preventRetry() {
         retry.forgetWrite();
+    }
+
+    /** Returns whether a conflict of the commit would make the latest statement run again. */
+    public boolean canRetry() {
+        return retry.canRunAgain();
     }
 
     /** Stops {@code statement_timeout} while the client decides how its request continues. */
@@ -211,20 +233,20 @@ public final class Session implements AutoCloseable {
 
     /**
      * Commits the request's work, unless a transaction block is open. If a conflict made its statement run again,
-     * returns the command tag that replaces the first.
+     * returns the result that replaces the first, which the caller closes.
      */
-    public @Nullable String finishRequest() {
-        String newTag = null;
+    public @Nullable StatementResult finishRequest() {
+        StatementResult newResult = null;
         messageAllocation.close();
         if (getTransactionStatus() == TransactionStatus.IDLE) {
             preparedStatements.discardUnnamedAnalysis();
             state.startTimeout();
-            newTag = retry.commitTransaction();
+            newResult = retry.commitTransaction();
         }
         state.getRecorder().finishStatement();
         state.getTransaction().releaseCachedCatalog();
         state.endRequest();
-        return newTag;
+        return newResult;
     }
 
     /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */

@@ -12,6 +12,7 @@ import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.ExplainStatement;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.ResultColumn;
+import gangway.coordinator.query.RowStatement;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionState;
@@ -186,6 +187,35 @@ final class StatementDispatcher {
         }
         session.getRecorder().markExecuted(result instanceof StatementResult.Command(String tag) ? tag : null);
         return result;
+    }
+
+    void executeBatch(StatementBatch batch) {
+        var _ = retry.executeWrite(batch.getPortals().getFirst().getStatement(), () -> {
+            batch.runStatements();
+            return new StatementResult.Command("");
+        });
+    }
+
+    /** Runs one statement of a batch alone. */
+    StatementResult executeBatchMember(Portal portal) {
+        PreparedStatement prepared = portal.getStatement();
+        StatementResult result = recorder.executeWrite(
+                prepared, portal.getParameters(), () -> dispatchStatement(prepared, portal.getParameters()));
+        session.getRecorder().markExecuted(result.getWriteTag());
+        return result;
+    }
+
+    /** See {@link BatchRunner#tryRunBatch}. */
+    @Nullable
+    List<StatementResult> tryExecuteTogether(List<Portal> portals) {
+        return recorder.executeBatch(portals, () -> {
+            session.startDataAccess();
+            return queries.getBatches()
+                    .tryRunBatch(portals.stream()
+                            .map(portal ->
+                                    new RowStatement(portal.getStatement().requireQuery(), portal.getParameters()))
+                            .toList());
+        });
     }
 
     private static boolean isSensitive(@Nullable Statement syntax) {

@@ -82,8 +82,36 @@ final class WriteRecorder {
                     copy.columnCount(), copy.isBinary(), new RecordedCopy(statementHash, copy.target()));
         }
         requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
-        requestIds.recordStatement(statementHash, ((StatementResult.Command) result).tag());
+        requestIds.recordStatement(statementHash, result.getWriteTag());
         return result;
+    }
+
+    /** Logs the statements of a batch as if each had run alone. Returns null in a repeat, or if {@code execution} does. */
+    @Nullable
+    List<StatementResult> executeBatch(List<Portal> portals, Supplier<@Nullable List<StatementResult>> execution) {
+        List<StatementResult> results = transactionControl
+                .retryAsRepeat(() -> {
+                    if (isRepeat()) {
+                        return Optional.<List<StatementResult>>empty();
+                    }
+                    requestIds.forgetRetainedReads();
+                    return Optional.ofNullable(execution.get());
+                })
+                .orElse(null);
+        PreparedStatement previous = null;
+        for (int index = 0; results != null && index < results.size(); index++) {
+            PreparedStatement statement = portals.get(index).getStatement();
+            List<@Nullable Object> parameters = portals.get(index).getParameters();
+            requestIds.recordParameterKinds(statement.parameterTypes(), parameters);
+            if (!statement.equals(previous)) {
+                requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
+            }
+            requestIds.recordStatement(
+                    requestIds.hashStatement(statement.sql(), parameters),
+                    results.get(index).getWriteTag());
+            previous = statement;
+        }
+        return results;
     }
 
     /** Adds the data of a {@code COPY} to its hash. Two CRCs give 64 bits at the speed of memory. */

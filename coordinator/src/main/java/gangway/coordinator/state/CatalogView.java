@@ -19,11 +19,14 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a session sees it: with virtual tables, its temporary tables and its search path. Immutable. */
@@ -252,5 +255,17 @@ public final class CatalogView implements RelationResolver {
 
     private String resolveAlias(String schema) {
         return schema.equals(TEMPORARY_SCHEMA) ? temporarySchema : schema;
+    }
+
+    /** Returns the first table that matches {@code owner} in the schemas that {@code name}, an index or a sequence, may be in. */
+    public @Nullable TableDefinition searchTable(ObjectName name, Predicate<TableDefinition> owner) {
+        String qualifier = getSchemaQualifier(name);
+        return (qualifier == null ? getSearchPath() : List.of(qualifier))
+                .stream()
+                        .flatMap(schema -> getCatalog().getRelationIdsInSchema(schema).values().stream())
+                        .flatMap(relationId -> Stream.ofNullable(getCatalog().findTable(relationId)))
+                        .filter(owner)
+                        .findFirst()
+                        .orElse(null);
     }
 }

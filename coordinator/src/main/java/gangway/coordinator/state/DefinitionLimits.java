@@ -133,6 +133,7 @@ public final class DefinitionLimits {
     private static long estimateRelationBytes(Relation relation) {
         long byteCount =
                 OBJECT_BYTES + (relation instanceof ViewDefinition view ? estimateTextBytes(view.querySql()) : 0);
+        byteCount += relation instanceof TableDefinition table ? table.estimateConstraintBytes() : 0;
         for (ColumnDefinition column : relation.columns()) {
             byteCount += COLUMN_BYTES
                     + estimateTextBytes(column.defaultSql())

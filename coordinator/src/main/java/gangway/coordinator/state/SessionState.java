@@ -50,6 +50,7 @@ public final class SessionState {
     private final Transaction transaction;
     private final SessionMemory memory;
     private final RequestIds requestIds;
+    private final SessionSequences sequences = new SessionSequences(this);
     private final StatementRecorder recorder;
     private volatile @Nullable SqlError drainCause;
     private volatile Identity latestIdentity;
@@ -159,6 +160,7 @@ public final class SessionState {
 
     /** Commits the transaction's changes together with its request ids. */
     public void commitChanges() {
+        sequences.addUncommittedValues();
         checkTemporarySchema();
         boolean hasSchema = transaction.hasSchemaAfterChanges(temporarySchema, hasCommittedTemporarySchema);
         try {
@@ -472,6 +474,10 @@ public final class SessionState {
             checkRole(getSettings());
         }
         return latestIdentity.team();
+    }
+
+    public SessionSequences getSequences() {
+        return sequences;
     }
 
     public RequestIds getRequestIds() {

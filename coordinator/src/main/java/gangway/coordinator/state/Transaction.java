@@ -141,6 +141,10 @@ public final class Transaction {
         return statementCount <= 1 && !isInScript && status == TransactionStatus.IDLE;
     }
 
+    List<CatalogChange> listChanges() {
+        return changes.listChanges(isSingleStatement());
+    }
+
     public boolean hasChanges() {
         return !changes.isEmpty();
     }

@@ -132,6 +132,11 @@ public final class ExpressionMemory implements Operator, DriverContext {
     }
 
     @Override
+    public long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
+        return host.reserveSequenceValues(tableId, sequenceId, count);
+    }
+
+    @Override
     public @Nullable Object callServerFunction(String name, List<@Nullable Object> arguments) {
         return host.callServerFunction(name, arguments);
     }

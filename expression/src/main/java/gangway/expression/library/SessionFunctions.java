@@ -3,8 +3,10 @@ package gangway.expression.library;
 import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
 import gangway.expression.value.DateTimeField;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Functions of the session, the clock and the server. */
 final class SessionFunctions {
@@ -99,6 +102,13 @@ final class SessionFunctions {
             "gangway_import_table(text,int8,text,text) void",
             "gangway_run_backup_request(text) text",
             "gangway_stage_table(text) text",
+            "currval(oid) int8",
+            "currval(text) int8",
+            "lastval() int8",
+            "nextval(oid) int8",
+            "nextval(text) int8",
+            "setval(oid,int8,bool?) int8",
+            "setval(text,int8,bool?) int8",
             "set_config(text,text,bool) text",
             "pg_cancel_backend(int4) bool",
             "pg_terminate_backend(int4,int8?) bool");
@@ -133,6 +143,9 @@ final class SessionFunctions {
                 .acceptNulls();
         COMMAND_FUNCTIONS.forEach(declaration ->
                 defineServerFunction(library, declaration, Volatility.VOLATILE).setHasSideEffect());
+        library.defineKernel("gangway_next_value(int8,int4) int8", SessionFunctions::createSequenceKernel)
+                .setVolatility(Volatility.VOLATILE)
+                .setReadsStatementState();
         library.define("pg_sleep(float8) void", row -> sleepSeconds(row, row.getDouble(0)))
                 .setVolatility(Volatility.VOLATILE);
         library.define(
@@ -149,6 +162,27 @@ final class SessionFunctions {
                             : elementType.kind().getSqlName() + "[]";
                 })
                 .acceptNulls();
+    }
+
+    /** The default of a column with a sequence. Its arguments are constants, and it reserves the values of a batch together. */
+    private static Kernel createSequenceKernel(Row row) {
+        return (arguments, rowCount, nulls) -> {
+            int[] rowIndexes = IntStream.range(0, rowCount)
+                    .filter(index -> nulls == null || !nulls[index])
+                    .toArray();
+            long[] values = new long[rowCount];
+            if (rowIndexes.length > 0) {
+                long[] reserved = row.getContext()
+                        .reserveSequenceValues(
+                                ((LongVector) arguments[0]).values()[rowIndexes[0]],
+                                (int) ((LongVector) arguments[1]).values()[rowIndexes[0]],
+                                rowIndexes.length);
+                for (int index = 0; index < reserved.length; index++) {
+                    values[rowIndexes[index]] = reserved[index];
+                }
+            }
+            return new LongVector(values, nulls);
+        };
     }
 
     static long getLocalTimestamp(Row row) {

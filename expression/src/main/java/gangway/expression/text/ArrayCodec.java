@@ -66,7 +66,7 @@ final class ArrayCodec extends TextCodec {
 
     @Override
     public String formatValue(Object value) {
-        if (type.equals(DataType.OID_VECTOR)) {
+        if (type.isCatalogVector()) {
             return Joiner.on(' ').join((List<?>) value);
         }
         StringJoiner literal = new StringJoiner(",", "{", "}");

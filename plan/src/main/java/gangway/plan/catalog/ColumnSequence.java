@@ -1,5 +1,10 @@
 package gangway.plan.catalog;
 
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The generator of a {@code serial} or identity column. Its last value is among the attributes of the table.
  *
@@ -16,5 +21,20 @@ public record ColumnSequence(int id, int columnId, String name, Kind kind, long 
 
     public ColumnSequence withColumn(int newColumnId, Kind newKind) {
         return new ColumnSequence(id, newColumnId, name, newKind, start, increment);
+    }
+
+    /** Returns the value {@code stepCount} steps after {@code lastValue}, which is null for an unused sequence. */
+    public long advanceValue(@Nullable Long lastValue, int stepCount) {
+        try {
+            return Math.addExact(
+                    lastValue == null ? start : lastValue,
+                    Math.multiplyExact(increment, lastValue == null ? stepCount - 1 : stepCount));
+        } catch (ArithmeticException exception) {
+            throw new SqlException(
+                    new SqlError(
+                            SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                            "sequence \"%s\" has reached the limit of bigint".formatted(name)),
+                    exception);
+        }
     }
 }

@@ -34,6 +34,14 @@ public sealed interface Distribution {
         return List.of();
     }
 
+    /** Returns whether rows with equal values in {@code keyColumnIds} are in the same shard, also once hot keys are spread. */
+    default boolean isShardDeterminedBy(List<Integer> keyColumnIds) {
+        return shardCount() == 1
+                || (this instanceof Hashed
+                        && keyColumnIds.containsAll(listShardColumnIds())
+                        && (spread().mode() != Spread.Mode.FIXED_COLUMN || keyColumnIds.contains(spread().columnId())));
+    }
+
     /** Returns the shards of this layout that can hold a row which {@code target} assigns to another shard. */
     default BitSet findShardsToRewrite(Distribution target) {
         BitSet shards = new BitSet();

@@ -25,15 +25,6 @@ public sealed interface TableConstraint {
         public Key copyWith(String newName, List<Integer> newColumnIds) {
             return new Key(newName, newColumnIds, kind, isEnforced);
         }
-
-        /** Returns whether rows with equal keys are always in the same shard of {@code layout}. */
-        public boolean determinesShard(Distribution layout) {
-            return layout.shardCount() == 1
-                    || (layout instanceof Distribution.Hashed
-                            && columnIds.containsAll(layout.listShardColumnIds())
-                            && (layout.spread().mode() != Spread.Mode.FIXED_COLUMN
-                                    || columnIds.contains(layout.spread().columnId())));
-        }
     }
 
     /** {@code sql} is a condition that uses the current names of the columns, and is false for no row. */

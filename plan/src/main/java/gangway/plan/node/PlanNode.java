@@ -291,12 +291,12 @@ public sealed interface PlanNode {
     }
 
     /**
-     * Inserts and deletes rows, and emits nothing. It is the root of the root stage, each task has one thread, and all
+     * Inserts and deletes rows, and emits only what its {@link WriteRules} return. It is the root of the root stage, each task has one thread, and all
      * rows of a shard reach one task, on a worker with a readable replica of that shard.
      *
      * <p>The input has every column of {@code table} unless the operation is a deletion; then the bigint shard; then,
      * unless the operation is an insertion, the bigint write id and row index of the row to delete. The writer refuses
-     * an inserted NULL in a column that is not nullable.
+     * an inserted row that violates a constraint. A deletion that returns its rows has their columns last.
      */
     record TableWrite(PlanNode input, TableDefinition table, Operation operation) implements Unary {
         /** What the input rows stand for. */
@@ -306,12 +306,27 @@ public sealed interface PlanNode {
             /** Two input rows for each updated row: an insertion, whose write id is NULL, and a deletion. */
             UPDATE,
             /** Insertions, deletions and updates. A last boolean column tells whether a deletion has no insertion. */
-            MERGE
+            MERGE,
+            /**
+             * The {@link RowChange}s of one or more statements, in their order. A row has the table's columns, any values that the changes
+             * read, and four bigints: its position in the input, the index of its statement, the index of its change, and the shard.
+             */
+            CHANGE
         }
 
         /** Returns the index of the shard among the input columns. */
         public int getShardColumn() {
-            return operation == Operation.DELETE ? 0 : table.columns().size();
+            return switch (operation) {
+                case DELETE -> 0;
+                case CHANGE -> input.getOutputTypes().size() - 1;
+                case INSERT, UPDATE, MERGE -> table.columns().size();
+            };
+        }
+
+        /** Returns whether the writers look up keys in their shards. They then need in-sync replicas, as a scan does. */
+        public boolean readsTable() {
+            return operation == Operation.CHANGE
+                    || (operation != Operation.DELETE && !storesRowIds() && table.hasEnforcedKey());
         }
 
         /** Returns whether the shard of each inserted row is followed by its id, for a compaction, or by its source, for a layout change. */

@@ -102,7 +102,9 @@ public final class PhysicalPlanner {
 
         Subplan rows = write.mayRepeatRows() ? keepOneRowPerId(input, rowIdSize) : input;
         List<ColumnReference> columns = new ArrayList<>(input.columns());
-        Collections.rotate(columns, -rowIdSize);
+        if (write.operation() != TableWrite.Operation.DELETE) {
+            Collections.rotate(columns, -rowIdSize);
+        }
         rows.addProjection(columns).finishStage(new Partitioning.Result());
         return context.buildTemplate(new WriteTemplate(table, write.operation(), keepsShards));
     }

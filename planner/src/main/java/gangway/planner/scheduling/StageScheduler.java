@@ -2,6 +2,7 @@ package gangway.planner.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
@@ -114,10 +115,16 @@ public final class StageScheduler {
      * @param shards for a hashed table, the shards to which the rows may belong
      */
     public DistributedPlan scheduleClientInput(TableDefinition table, double rowCount, BitSet shards) {
-        double rowBytes = (double) Long.BYTES * table.columns().size();
-        StageTemplate input = new StageTemplate(
-                new ClientInput(table.getColumnTypes()), new Partitioning.Result(), false, 0, rowCount, rowBytes);
-        WriteTemplate write = new WriteTemplate(table, TableWrite.Operation.INSERT, false);
+        return scheduleClientInput(
+                new WriteTemplate(table, TableWrite.Operation.INSERT, false), table.getColumnTypes(), rowCount, shards);
+    }
+
+    /** Like the other overload, for any {@code write} of rows with {@code types}, which start with those of the table. */
+    public DistributedPlan scheduleClientInput(
+            WriteTemplate write, List<DataType> types, double rowCount, BitSet shards) {
+        double rowBytes = (double) Long.BYTES * types.size();
+        StageTemplate input =
+                new StageTemplate(new ClientInput(types), new Partitioning.Result(), false, 0, rowCount, rowBytes);
         return requireNonNull(scheduleWrite(new BoundPlan(List.of(input), List.of(), write), write, shards))
                 .plan();
     }

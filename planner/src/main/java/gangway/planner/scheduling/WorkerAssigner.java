@@ -201,6 +201,7 @@ final class WorkerAssigner {
             if (allowsRemoteWriters
                     && stage.root instanceof TableWrite write
                     && write.operation() == TableWrite.Operation.INSERT
+                    && !write.readsTable()
                     && avoidedWorkers.containsAll(Ints.asList(replicas))) {
                 replicas = eligibleWorkers.stream().toArray();
             }

@@ -37,9 +37,14 @@ public record TaskAssignment(
      * @param requiredWorkers those without which the write cannot commit, even if all others store it
      * @param copyWriteIds if the task deletes rows that a layout change has copied, the writes that hold the copies
      * @param degradedWorkers those for which the write does not wait once the others suffice
+     * @param storedWriteIds if the task looks up keys, the writes of the shard that the statement sees; otherwise empty
      */
     public record Replicas(
-            int[] workers, int[] requiredWorkers, long @Nullable [] copyWriteIds, int[] degradedWorkers) {}
+            int[] workers,
+            int[] requiredWorkers,
+            long @Nullable [] copyWriteIds,
+            int[] degradedWorkers,
+            long[] storedWriteIds) {}
 
     /**
      * The task's streams in one exchange.

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * A query or write with all names and types resolved. Immutable.
  *
  * @param outputs the result columns of a query; all columns of the table for {@code INSERT}; the columns of
- *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all new columns for {@code UPDATE}.
+ *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all columns for {@code UPDATE}, and for {@code DELETE} with {@code RETURNING}.
  *     {@code MERGE} adds whether the row is deleted, and its row id is NULL for an inserted row.
- * @param columns the description of the result, which is empty for a write
+ * @param columns the description of the result, which is empty for a write without {@code RETURNING}
  * @param parameterTypes the types of {@code $1} to {@code $n}, which are the parameters with index 0 to n - 1
  * @param literals the sources of the parameters from index n
  * @param readRelations the relations for which the statement needs the {@code SELECT} privilege
@@ -53,7 +53,12 @@ public record AnalyzedStatement(
             TableWrite.Operation operation,
             Set<TableWrite.Operation> actions,
             boolean mayRepeatRows,
-            @Nullable List<Integer> mergeKeyColumnIds) {}
+            @Nullable List<Integer> mergeKeyColumnIds,
+            RowLogic rowLogic) {
+        Write withRowLogic(RowLogic newLogic) {
+            return new Write(table, operation, actions, mayRepeatRows, mergeKeyColumnIds, newLogic);
+        }
+    }
 
     /** Evaluates the session-dependent literals that are not parameters. The result must not be shared between sessions. */
     public AnalyzedStatement bindLiterals(EvaluationContext context) {

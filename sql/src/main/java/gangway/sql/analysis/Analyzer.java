@@ -9,6 +9,7 @@ import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.TableDefinition;
 import gangway.sql.algebra.NumericScales;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
@@ -86,7 +87,7 @@ public final class Analyzer {
                         scope -> new MergeAnalyzer(context, scope, merge).analyzeMerge());
             default -> throw new IllegalArgumentException("statement is not a query or write: " + statement.getClass());
         };
-        return completeAnalysis(context, result.rows(), List.of(), result.write());
+        return completeAnalysis(context, result.rows(), result.returnedNames(), result.write());
     }
 
     private static WriteAnalyzer.Result analyzeWrite(
@@ -99,13 +100,30 @@ public final class Analyzer {
         return new WriteAnalyzer.Result(
                 new QueryTree.Input(
                         with.wrapQuery(result.rows().query()), result.rows().values()),
-                result.write());
+                result.write(),
+                result.returnedNames());
     }
 
     /** Returns the default value of {@code column} as an expression of its type, which is NULL if it has none. */
     public static Expression analyzeDefault(ColumnDefinition column) {
         return Lowering.lowerValue(WriteAnalyzer.analyzeDefault(
                 new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null)), column));
+    }
+
+    /** Like the other overload, but a column of {@code table} that has a sequence gets its next value. */
+    public static Expression analyzeDefault(TableDefinition table, ColumnDefinition column) {
+        return Lowering.lowerValue(WriteAnalyzer.analyzeDefault(
+                new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null)), table, column));
+    }
+
+    private static OutputColumn describeReturnedColumn(TableDefinition table, String name, Expression value) {
+        return value instanceof Expression.ColumnReference column
+                ? new OutputColumn(
+                        name,
+                        value.type(),
+                        table.id(),
+                        table.columns().get(column.index()).id())
+                : new OutputColumn(name, value.type(), 0, 0);
     }
 
     private static OutputColumn describeColumn(Lowering lowering, String name, Expression value) {
@@ -141,19 +159,30 @@ public final class Analyzer {
                 .map(scales::rewriteOutput)
                 .map(SortKeyComparisons::rewriteExpression)
                 .toList();
+        AnalyzedStatement.Write finalWrite = write == null
+                ? null
+                : write.withRowLogic(write.rowLogic()
+                        .mapExpressions(context::recordCoercions)
+                        .mapExpressions(
+                                value -> RowLogicAnalyzer.applyFinalRewrites(parameters.renumberParameters(value))));
         return new AnalyzedStatement(
                 finalTree,
                 finalOutputs,
                 Streams.zip(
                                 columnNames.stream(),
-                                finalOutputs.stream(),
-                                (name, value) -> describeColumn(lowering, name, value))
+                                (finalWrite == null
+                                                ? finalOutputs
+                                                : finalWrite.rowLogic().returnedValues())
+                                        .stream(),
+                                (name, value) -> finalWrite == null
+                                        ? describeColumn(lowering, name, value)
+                                        : describeReturnedColumn(finalWrite.table(), name, value))
                         .toList(),
                 parameters.getClientTypes(),
                 parameters.getLiteralBindings(),
                 List.copyOf(context.readRelations),
                 lowering.getNodeCount(),
-                write,
+                finalWrite,
                 lowering.findRefusals(lowered));
     }
 

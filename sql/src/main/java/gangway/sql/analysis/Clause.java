@@ -22,6 +22,8 @@ enum Clause {
     LIMIT("LIMIT and OFFSET"),
     UPDATE("UPDATE"),
     MERGE("MERGE"),
+    RETURNING("RETURNING"),
+    CHECK("check constraints"),
     AS_OF("AS OF"),
     DEFAULT("DEFAULT expressions");
 

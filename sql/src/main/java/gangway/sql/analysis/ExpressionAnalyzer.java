@@ -322,7 +322,7 @@ final class ExpressionAnalyzer {
         Expression container = analyzeExpression(subscript.array());
         if (container.type().kind() != TypeKind.JSONB) {
             boolean isZeroBased =
-                    container.type().kind() == TypeKind.NAME || container.type().equals(DataType.OID_VECTOR);
+                    container.type().kind() == TypeKind.NAME || container.type().isCatalogVector();
             return FunctionRegistry.resolveFunction(
                     isZeroBased ? "vector_subscript" : "array_subscript",
                     List.of(container, analyzeIndex(subscript.index())));

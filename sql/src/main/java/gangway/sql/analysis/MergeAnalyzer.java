@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
@@ -79,12 +80,19 @@ final class MergeAnalyzer {
         Expression changeIndex = new Column(scope.block().level, number, 0, DataType.INTEGER);
         context.readRelations.add(target.table());
         Set<Operation> actions = Set.copyOf(Lists.transform(changes, RowChange::operation));
+        if (!merge.returning().isEmpty() && actions.contains(Operation.DELETE)) {
+            throw SqlException.createUnsupported("RETURNING in a MERGE that deletes");
+        }
+        RowLogicAnalyzer logic = new RowLogicAnalyzer(context, scope, writes, target);
+        logic.analyzeReturning(merge.returning(), /* hasOtherItems= */ true);
         return WriteAnalyzer.Result.of(
                 scope,
                 new BoundItem.Extended(number, join, List.of(choice)),
                 new Not(new IsNull(changeIndex)),
                 QueryNodes.concatenate(target.rowId(), selectValues(changeIndex, changes)),
-                new AnalyzedStatement.Write(target.table(), Operation.MERGE, actions, false, listKeyColumnIds(join)));
+                new AnalyzedStatement.Write(
+                        target.table(), Operation.MERGE, actions, false, listKeyColumnIds(join), logic.getLogic()),
+                logic.getReturnedNames());
     }
 
     /** Preserves the unmatched rows of an input only if a clause applies to them. */

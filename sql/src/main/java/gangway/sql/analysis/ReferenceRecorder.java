@@ -51,6 +51,7 @@ final class ReferenceRecorder {
     private final List<FunctionUse> functionUses = new ArrayList<>();
     private final List<RequiredAlias> requiredAliases = new ArrayList<>();
     private final List<TableUse> tableUses = new ArrayList<>();
+    private final List<SqlExpression.ColumnName> columnNames = new ArrayList<>();
     private final List<RegclassLiteral> regclassLiterals = new ArrayList<>();
     private final List<StarExpansion> starExpansions = new ArrayList<>();
     private final List<TableRead> tableReads = new ArrayList<>();
@@ -80,6 +81,7 @@ final class ReferenceRecorder {
             switch (syntax) {
                 case SqlExpression.ColumnName(List<String> parts, int position) -> {
                     referencedValues.add(value);
+                    columnNames.add((SqlExpression.ColumnName) syntax);
                     recordTableUse(scope, parts.subList(0, parts.size() - 1), position);
                 }
                 case SqlExpression.Literal literal
@@ -222,6 +224,10 @@ final class ReferenceRecorder {
             }
         }
         return columnIds;
+    }
+
+    List<SqlExpression.ColumnName> getColumnNames() {
+        return columnNames;
     }
 
     /** Returns the session-dependent literals by position. */

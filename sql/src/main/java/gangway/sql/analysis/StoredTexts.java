@@ -56,7 +56,7 @@ public final class StoredTexts {
                 .references
                 .getRequiredAliases(null)
                 .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
-        return texts.replaceLiterals(editor, session);
+        return replaceLiterals(texts.context, editor, session);
     }
 
     /** Returns the relations and functions that {@code sql} names, without those that the functions read. */
@@ -104,7 +104,7 @@ public final class StoredTexts {
         StoredTexts texts = new StoredTexts(relations);
         texts.context.references.recordCoercions(
                 WriteAnalyzer.analyzeDefaultText(texts.context, Scope.createRoot(searchPath, true), column));
-        return column.withDefault(texts.replaceLiterals(new SqlEditor(column.defaultSql()), session));
+        return column.withDefault(replaceLiterals(texts.context, new SqlEditor(column.defaultSql()), session));
     }
 
     /** Returns the default of {@code column} in a form that keeps its type when the column's type changes. */
@@ -190,7 +190,7 @@ public final class StoredTexts {
         return new QueryAnalyzer(context).analyzeTypedQuery((Query) SqlParser.parseStatement(sql), scope);
     }
 
-    private String replaceLiterals(SqlEditor editor, SessionValues session) {
+    static String replaceLiterals(AnalysisContext context, SqlEditor editor, SessionValues session) {
         context.references
                 .getRegclassRelations(null)
                 .forEach((position, relation) ->

@@ -3,13 +3,16 @@ package gangway.sql.analysis;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
 import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite.Operation;
 import gangway.sql.algebra.QueryNodes;
@@ -18,6 +21,7 @@ import gangway.sql.bound.BoundExpression.Column;
 import gangway.sql.bound.BoundItem;
 import gangway.sql.bound.BoundTrees;
 import gangway.sql.bound.QueryTree;
+import gangway.sql.syntax.DataStatement;
 import gangway.sql.syntax.DataStatement.Assignment;
 import gangway.sql.syntax.DataStatement.Delete;
 import gangway.sql.syntax.DataStatement.Insert;
@@ -42,14 +46,22 @@ import org.jspecify.annotations.Nullable;
 /** Binds {@code INSERT}, {@code UPDATE} and {@code DELETE} as the query that gives the rows to write. */
 final class WriteAnalyzer {
     /** The values of {@code rows} are the outputs of an {@link AnalyzedStatement}. */
-    record Result(QueryTree.Input rows, Write write) {
+    record Result(QueryTree.Input rows, Write write, List<String> returnedNames) {
         /** Returns a write of the {@code values} that the block of {@code scope} computes for the rows of {@code from} that satisfy {@code where}. */
-        static Result of(Scope scope, BoundItem from, Expression where, List<Expression> values, Write write) {
+        static Result of(
+                Scope scope,
+                BoundItem from,
+                Expression where,
+                List<Expression> values,
+                Write write,
+                List<String> returnedNames) {
             List<Expression> outputs = IntStream.range(0, values.size())
                     .mapToObj(index -> AnalyzedQuery.referToResult(index, values.get(index)))
                     .toList();
             return new Result(
-                    new QueryTree.Input(QueryTree.Select.of(scope.block().level, from, where, values), outputs), write);
+                    new QueryTree.Input(QueryTree.Select.of(scope.block().level, from, where, values), outputs),
+                    write,
+                    returnedNames);
         }
     }
 
@@ -70,6 +82,7 @@ final class WriteAnalyzer {
     private final AnalysisContext context;
     private final Scope scope;
     private final TableDefinition table;
+    private DataStatement.Overriding overriding = DataStatement.Overriding.NONE;
 
     /** {@code scope} belongs to the block of the write. */
     WriteAnalyzer(AnalysisContext context, Scope scope, ObjectName tableName) {
@@ -83,7 +96,25 @@ final class WriteAnalyzer {
     }
 
     Result analyzeInsert(Insert insert) {
-        Write write = new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false, null);
+        overriding = insert.overriding();
+        RowLogicAnalyzer logic = new RowLogicAnalyzer(
+                context, scope, this, scanTarget(new FromItem.TableReference(insert.table(), insert.alias())));
+        QueryTree.Input rows = analyzeInsertedRows(insert, logic);
+        DataStatement.OnConflict onConflict = insert.onConflict();
+        if (onConflict != null) {
+            logic.analyzeConflictAction(onConflict);
+        }
+        logic.analyzeReturning(insert.returning(), /* hasOtherItems= */ false);
+        Set<Operation> actions = onConflict == null || onConflict.assignments().isEmpty()
+                ? Set.of(Operation.INSERT)
+                : Set.of(Operation.INSERT, Operation.UPDATE);
+        return new Result(
+                rows,
+                new Write(table, Operation.INSERT, actions, false, null, logic.getLogic()),
+                logic.getReturnedNames());
+    }
+
+    private QueryTree.Input analyzeInsertedRows(Insert insert, RowLogicAnalyzer logic) {
         Query source = insert.source();
         QueryBody.ValuesList values =
                 source == null ? new QueryBody.ValuesList(List.of(List.of())) : findPlainValues(source);
@@ -92,23 +123,19 @@ final class WriteAnalyzer {
             ExpressionAnalyzer expressions = new ExpressionAnalyzer(context, scope.withClause(Clause.VALUES));
             List<Integer> valueIndexes = mapValueIndexes(
                     insert.columnNames(), values.rows().getFirst().size());
-            AnalyzedQuery rows = new QueryAnalyzer(context)
-                    .createRows(values.rows().stream()
-                            .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
-                            .toList());
-            return new Result(rows.toInput(), write);
+            List<List<Expression>> rows = values.rows().stream()
+                    .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
+                    .toList();
+            logic.analyzeInsertedRows(rows);
+            return new QueryAnalyzer(context).createRows(rows).toInput();
         }
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
         List<Integer> valueIndexes =
                 mapValueIndexes(insert.columnNames(), query.fields().size());
-        return new Result(
-                new QueryTree.Input(
-                        query.query(),
-                        completeRow(
-                                valueIndexes,
-                                (index, column) ->
-                                        assignValue(query.fields().get(index).value(), column))),
-                write);
+        return new QueryTree.Input(query.query(), completeRow(valueIndexes, (index, column) -> {
+            requireAssignable(column, overriding);
+            return assignValue(query.fields().get(index).value(), column);
+        }));
     }
 
     /** Returns the rows of a bare {@code VALUES}, in which each value is coerced to its column by itself. */
@@ -147,7 +174,8 @@ final class WriteAnalyzer {
 
     List<Expression> analyzeInsertedRow(
             List<Integer> valueIndexes, List<SqlExpression> row, ExpressionAnalyzer expressions) {
-        return completeRow(valueIndexes, (index, column) -> analyzeValue(row.get(index), column, expressions));
+        return completeRow(
+                valueIndexes, (index, column) -> analyzeValue(row.get(index), column, overriding, expressions));
     }
 
     private List<Expression> completeRow(
@@ -155,18 +183,30 @@ final class WriteAnalyzer {
         List<Expression> row = new ArrayList<>(valueIndexes.size());
         for (int valueIndex : valueIndexes) {
             ColumnDefinition column = table.columns().get(row.size());
-            row.add(valueIndex < 0 ? analyzeDefault(context, column) : values.apply(valueIndex, column));
+            boolean isOverridden = overriding == DataStatement.Overriding.USER_VALUE
+                    && table.findSequence(column.id()) instanceof ColumnSequence sequence
+                    && sequence.kind() != ColumnSequence.Kind.SERIAL;
+            row.add(
+                    valueIndex < 0 || isOverridden
+                            ? analyzeDefault(context, table, column)
+                            : values.apply(valueIndex, column));
         }
         return row;
     }
 
     Result analyzeUpdate(Update update) {
         return analyzeModification(
-                Operation.UPDATE, update.table(), update.from(), update.where(), update.assignments());
+                Operation.UPDATE,
+                update.table(),
+                update.from(),
+                update.where(),
+                update.assignments(),
+                update.returning());
     }
 
     Result analyzeDelete(Delete delete) {
-        return analyzeModification(Operation.DELETE, delete.table(), delete.using(), delete.where(), List.of());
+        return analyzeModification(
+                Operation.DELETE, delete.table(), delete.using(), delete.where(), List.of(), delete.returning());
     }
 
     private Result analyzeModification(
@@ -174,7 +214,8 @@ final class WriteAnalyzer {
             FromItem.TableReference reference,
             List<FromItem> from,
             @Nullable SqlExpression where,
-            List<Assignment> assignments) {
+            List<Assignment> assignments,
+            List<QueryBody.SelectItem> returning) {
         TargetScan target = scanTarget(reference);
         Source source = new FromAnalyzer(context, scope).joinItems(target.source(), from);
         Expression condition = new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.WHERE))
@@ -189,7 +230,13 @@ final class WriteAnalyzer {
                     }
                 },
                 _ -> {});
-        List<Expression> outputs = operation == Operation.UPDATE
+        RowLogicAnalyzer logic = new RowLogicAnalyzer(context, scope, this, target);
+        if (from.isEmpty()) {
+            logic.analyzeModificationByKey(
+                    condition, operation == Operation.UPDATE ? target.replaceValues(newValues) : List.of());
+        }
+        logic.analyzeReturning(returning, !from.isEmpty());
+        List<Expression> outputs = operation == Operation.UPDATE || !returning.isEmpty()
                 ? QueryNodes.concatenate(target.rowId(), target.replaceValues(newValues))
                 : target.rowId();
         return Result.of(
@@ -197,7 +244,8 @@ final class WriteAnalyzer {
                 source.item(),
                 condition,
                 outputs,
-                new Write(table, operation, Set.of(operation), !from.isEmpty(), null));
+                new Write(table, operation, Set.of(operation), !from.isEmpty(), null, logic.getLogic()),
+                logic.getReturnedNames());
     }
 
     TargetScan scanTarget(FromItem.TableReference reference) {
@@ -238,14 +286,16 @@ final class WriteAnalyzer {
         List<ColumnDefinition> columns =
                 assignment.columnNames().stream().map(this::resolveColumn).toList();
         if (columns.size() == 1) {
-            return List.of(analyzeValue(assignment.value(), columns.getFirst(), expressions));
+            return List.of(
+                    analyzeValue(assignment.value(), columns.getFirst(), DataStatement.Overriding.NONE, expressions));
         }
+        columns.forEach(column -> requireAssignable(column, DataStatement.Overriding.NONE));
         List<Expression> values = expressions.analyzeRowOrSubquery(assignment.value(), columns.size());
         return Streams.zip(values.stream(), columns.stream(), WriteAnalyzer::assignValue)
                 .toList();
     }
 
-    private ColumnDefinition resolveColumn(String name) {
+    ColumnDefinition resolveColumn(String name) {
         int index = table.findColumnIndex(name);
         if (index < 0) {
             throw new SqlException(
@@ -256,15 +306,43 @@ final class WriteAnalyzer {
         return table.columns().get(index);
     }
 
-    private Expression analyzeValue(SqlExpression value, ColumnDefinition column, ExpressionAnalyzer expressions) {
+    private Expression analyzeValue(
+            SqlExpression value,
+            ColumnDefinition column,
+            DataStatement.Overriding clause,
+            ExpressionAnalyzer expressions) {
         if (value instanceof SqlExpression.DefaultValue) {
-            return analyzeDefault(context, column);
+            return analyzeDefault(context, table, column);
         }
+        requireAssignable(column, clause);
         return AnalysisContext.locateErrors(
                 value.position(), () -> assignValue(expressions.analyzeExpression(value), column));
     }
 
-    /** Analyzes the default of a column of the catalog. */
+    private void requireAssignable(ColumnDefinition column, DataStatement.Overriding clause) {
+        if (clause == DataStatement.Overriding.NONE
+                && table.findSequence(column.id()) instanceof ColumnSequence sequence
+                && sequence.kind() == ColumnSequence.Kind.ALWAYS) {
+            throw new SqlException(
+                    SqlState.GENERATED_ALWAYS,
+                    "column \"%s\" is GENERATED ALWAYS, and accepts only DEFAULT".formatted(column.name()),
+                    "Use INSERT with OVERRIDING SYSTEM VALUE.");
+        }
+    }
+
+    /** Analyzes the value that a column of {@code table} gets by default, which may come from its sequence. */
+    static Expression analyzeDefault(AnalysisContext context, TableDefinition table, ColumnDefinition column) {
+        ColumnSequence sequence = table.findSequence(column.id());
+        if (sequence == null) {
+            return analyzeDefault(context, column);
+        }
+        Expression.Call call = (Expression.Call) FunctionRegistry.resolveFunction(
+                "gangway_next_value",
+                List.of(new Constant(table.id(), DataType.BIGINT), Literals.createInteger(sequence.id())));
+        return assignValue(call.withId(context.createId()), column);
+    }
+
+    /** Analyzes the {@code DEFAULT} expression of a column of the catalog. */
     static Expression analyzeDefault(AnalysisContext context, ColumnDefinition column) {
         Expression value = analyzeDefaultText(context, Scope.createRoot(List.of(), true), column);
         StoredLiterals.requireFixedValues(column, value);

@@ -9,6 +9,7 @@ import gangway.sql.bound.QueryTree;
 import gangway.sql.bound.SizeLimits;
 import gangway.sql.verification.LogicalPlanVerifier;
 import gangway.sql.verification.Refusals;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,12 @@ public final class Lowering {
     /** Lowers an expression without columns and subqueries. */
     public static Expression lowerValue(Expression value) {
         return new ExpressionLowerer(new LoweringContext(new SizeLimits()), Frame.createRoot()).lowerExpression(value);
+    }
+
+    /** Lowers expressions without subqueries, whose columns are {@link Expression.ColumnReference}s. They can be evaluated together. */
+    public static List<Expression> lowerValues(List<Expression> values) {
+        return new ExpressionLowerer(new LoweringContext(new SizeLimits()), Frame.createRoot())
+                .lowerExpressions(values);
     }
 
     /** If {@code isQuery}, each output is a column of its own. The outputs of a write may be any expressions. */

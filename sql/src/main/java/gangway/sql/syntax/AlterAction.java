@@ -1,5 +1,6 @@
 package gangway.sql.syntax;
 
+import gangway.plan.catalog.ColumnSequence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,4 +36,18 @@ public sealed interface AlterAction {
     record SetDistribution(List<String> columnNames, boolean isReplicated) implements AlterAction {}
 
     record AddConstraint(SchemaStatement.Constraint constraint) implements AlterAction {}
+
+    record DropConstraint(String name, boolean ifExists) implements AlterAction {}
+
+    record RenameConstraint(String name, String newName) implements AlterAction {}
+
+    record AddIdentity(String columnName, SchemaStatement.SequenceSpecification sequence) implements AlterAction {}
+
+    record DropIdentity(String columnName, boolean ifExists) implements AlterAction {}
+
+    /** {@code SET GENERATED}. */
+    record SetIdentityKind(String columnName, ColumnSequence.Kind kind) implements AlterAction {}
+
+    /** Without {@code nextValue}, the sequence returns to its start. */
+    record RestartSequence(String columnName, @Nullable Long nextValue) implements AlterAction {}
 }

@@ -10,14 +10,39 @@ public sealed interface DataStatement extends Statement {
             List<Query.CommonTable> commonTables,
             ObjectName table,
             List<String> columnNames,
-            @Nullable Query source) implements DataStatement {}
+            @Nullable Query source,
+            FromItem.@Nullable Alias alias,
+            Overriding overriding,
+            @Nullable OnConflict onConflict,
+            List<QueryBody.SelectItem> returning)
+            implements DataStatement {}
+
+    /** The {@code OVERRIDING} clause, which decides between a given value and that of an identity column. */
+    enum Overriding {
+        NONE,
+        SYSTEM_VALUE,
+        USER_VALUE
+    }
+
+    /**
+     * {@code ON CONFLICT}. It names a key by {@code columnNames} or {@code constraintName}, or by neither if it means all keys.
+     *
+     * @param assignments empty for {@code DO NOTHING}
+     */
+    record OnConflict(
+            List<String> columnNames,
+            @Nullable String constraintName,
+            List<Assignment> assignments,
+            @Nullable SqlExpression where,
+            int position) {}
 
     record Update(
             List<Query.CommonTable> commonTables,
             FromItem.TableReference table,
             List<Assignment> assignments,
             List<FromItem> from,
-            @Nullable SqlExpression where)
+            @Nullable SqlExpression where,
+            List<QueryBody.SelectItem> returning)
             implements DataStatement {}
 
     /** {@code a = x}, or {@code (a, b) = (SELECT ...)}. */
@@ -28,14 +53,16 @@ public sealed interface DataStatement extends Statement {
             FromItem.TableReference table,
             FromItem source,
             SqlExpression condition,
-            List<MergeClause> clauses)
+            List<MergeClause> clauses,
+            List<QueryBody.SelectItem> returning)
             implements DataStatement {}
 
     record Delete(
             List<Query.CommonTable> commonTables,
             FromItem.TableReference table,
             List<FromItem> using,
-            @Nullable SqlExpression where)
+            @Nullable SqlExpression where,
+            List<QueryBody.SelectItem> returning)
             implements DataStatement {}
 
     /** {@code COPY ... FROM STDIN}. Options in the syntax without parentheses have their current names. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses queries, {@code INSERT}, {@code UPDATE}, {@code DELETE}, {@code MERGE} and {@code COPY}. */
 final class DataStatementParser {
@@ -46,33 +47,68 @@ final class DataStatementParser {
                     parseTargetTable(),
                     parseSetClause(),
                     queries.parseOptionalFromList("from"),
-                    expressions.parseOptionalClause("where"));
+                    expressions.parseOptionalClause("where"),
+                    parseReturning());
         } else if (tokens.accept("delete")) {
             tokens.expect("from");
             statement = new Delete(
                     commonTables,
                     parseTargetTable(),
                     queries.parseOptionalFromList("using"),
-                    expressions.parseOptionalClause("where"));
+                    expressions.parseOptionalClause("where"),
+                    parseReturning());
         } else if (tokens.accept("merge", "into")) {
             statement = parseMerge(commonTables);
         } else {
             return queries.parseStatementAfter(commonTables);
         }
-        tokens.rejectFeature("returning");
+
         return statement;
     }
 
     private Insert parseInsert(List<CommonTable> commonTables) {
         tokens.expect("into");
         ObjectName table = tokens.parseQualifiedName();
-        if (tokens.accept("as")) {
-            tokens.parseIdentifier();
-        }
+        Alias alias = tokens.accept("as") ? new Alias(tokens.parseIdentifier(), List.of()) : null;
         List<String> columnNames = queries.isAtSubquery() ? List.of() : tokens.parseOptionalColumnNames();
+        DataStatement.Overriding overriding = DataStatement.Overriding.NONE;
+        if (tokens.accept("overriding")) {
+            overriding = tokens.expectAny("system", "user").equals("system")
+                    ? DataStatement.Overriding.SYSTEM_VALUE
+                    : DataStatement.Overriding.USER_VALUE;
+            tokens.expect("value");
+        }
         Query source = columnNames.isEmpty() && tokens.accept("default", "values") ? null : queries.parseQuery();
-        tokens.rejectFeature("on", "conflict");
-        return new Insert(commonTables, table, columnNames, source);
+        return new Insert(
+                commonTables, table, columnNames, source, alias, overriding, parseOnConflict(), parseReturning());
+    }
+
+    private DataStatement.@Nullable OnConflict parseOnConflict() {
+        int position = tokens.getPosition();
+        if (!tokens.accept("on", "conflict")) {
+            return null;
+        }
+        String constraintName = tokens.accept("on", "constraint") ? tokens.parseIdentifier() : null;
+        List<String> columnNames = constraintName == null ? tokens.parseOptionalColumnNames() : List.of();
+        if (tokens.isAt("where")) {
+            throw tokens.createUnsupported("ON CONFLICT for a partial index");
+        }
+        tokens.expect("do");
+        if (tokens.expectAny("nothing", "update").equals("nothing")) {
+            return new DataStatement.OnConflict(columnNames, constraintName, List.of(), null, position);
+        }
+        if (constraintName == null && columnNames.isEmpty()) {
+            throw SqlText.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "ON CONFLICT DO UPDATE requires inference specification or constraint name",
+                    position);
+        }
+        return new DataStatement.OnConflict(
+                columnNames, constraintName, parseSetClause(), expressions.parseOptionalClause("where"), position);
+    }
+
+    private List<QueryBody.SelectItem> parseReturning() {
+        return tokens.accept("returning") ? tokens.parseList(queries::parseSelectItem) : List.of();
     }
 
     private DataStatement.Merge parseMerge(List<CommonTable> commonTables) {
@@ -97,7 +133,7 @@ final class DataStatementParser {
             }
             clauses.add(clause);
         } while (tokens.isAt("when"));
-        return new DataStatement.Merge(commonTables, table, source, condition, List.copyOf(clauses));
+        return new DataStatement.Merge(commonTables, table, source, condition, List.copyOf(clauses), parseReturning());
     }
 
     private MergeClause parseMergeClause() {

@@ -62,9 +62,14 @@ public record LiteralInsert(String firstRowSql, List<String> columnNames, int ro
                     return null;
                 }
             }
+            if (lexer.isAtWord("on") || lexer.isAtWord("returning")) {
+                firstRowSql += " " + sql.substring(lexer.getStart());
+                kind = Kind.END;
+            }
             return kind == Kind.END
                             && values.size() > rowWidth
                             && SqlParser.parseStatement(firstRowSql) instanceof DataStatement.Insert insert
+                            && insert.overriding() != DataStatement.Overriding.USER_VALUE
                             && insert.source() != null
                             && insert.source().body() instanceof QueryBody.ValuesList
                             && insert.source().commonTables().isEmpty()

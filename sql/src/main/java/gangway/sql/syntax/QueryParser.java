@@ -253,7 +253,7 @@ final class QueryParser {
         return new IntoClause(tokens.parseQualifiedName(), isTemporary, first, tokens.peek(-1));
     }
 
-    private SelectItem parseSelectItem() {
+    SelectItem parseSelectItem() {
         if (tokens.isAt("*")) {
             int position = tokens.next().position();
             return new SelectItem(new Star(List.of(), position), null, position);

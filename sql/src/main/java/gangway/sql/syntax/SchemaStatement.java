@@ -1,5 +1,6 @@
 package gangway.sql.syntax;
 
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.FunctionHeader;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +35,8 @@ public sealed interface SchemaStatement extends Statement {
     record CreateSchema(
             String name, boolean ifNotExists, @Nullable String owner) implements SchemaStatement {}
 
-    record CreateIndex(@Nullable String name, boolean isUnique, ObjectName table, List<String> columnNames)
+    record CreateIndex(
+            @Nullable String name, boolean isUnique, boolean ifNotExists, ObjectName table, List<String> columnNames)
             implements SchemaStatement {}
 
     record Drop(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean isCascade, boolean isPurge)
@@ -44,7 +46,7 @@ public sealed interface SchemaStatement extends Statement {
     record Alter(ObjectKind kind, ObjectName name, boolean ifExists, List<AlterAction> actions)
             implements SchemaStatement {}
 
-    record Truncate(List<ObjectName> tables) implements SchemaStatement {}
+    record Truncate(List<ObjectName> tables, boolean restartsSequences) implements SchemaStatement {}
 
     /** {@code COMMENT ON}. For a column, {@code name} is its table. A null {@code text} removes the comment. */
     record Comment(
@@ -129,22 +131,39 @@ public sealed interface SchemaStatement extends Statement {
     /** An element of {@code CREATE TABLE} that adds columns. */
     sealed interface ColumnSource {}
 
-    /** {@code LIKE relation}. */
-    record LikeClause(ObjectName relation, boolean includesDefaults) implements ColumnSource {}
+    /** {@code LIKE relation}. {@code includedProperties} has keywords such as {@code defaults}. */
+    record LikeClause(ObjectName relation, Set<String> includedProperties) implements ColumnSource {}
 
     /** A column definition. {@code defaultText} is the source text of its default expression. */
     record ColumnSpecification(
             String name,
             TypeName type,
             boolean isNotNull,
-            @Nullable String defaultText) implements ColumnSource {}
+            @Nullable String defaultText,
+            @Nullable SequenceSpecification sequence)
+            implements ColumnSource {}
 
+    /** The generator of a {@code serial} or identity column. {@code start} is null for the default. */
+    record SequenceSpecification(
+            ColumnSequence.Kind kind, @Nullable Long start, long increment) {}
+
+    /** Only a {@code CHECK} has {@code checkText}, and only a foreign key has {@code reference}. */
     record Constraint(
-            ConstraintKind kind, @Nullable String name, List<String> columnNames, boolean isEnforced, int position) {}
+            ConstraintKind kind,
+            @Nullable String name,
+            List<String> columnNames,
+            @Nullable String checkText,
+            @Nullable KeyReference reference,
+            boolean isEnforced,
+            int position) {}
+
+    /** Without {@code columnNames}, it means the primary key of {@code table}. */
+    record KeyReference(ObjectName table, List<String> columnNames) {}
 
     enum ConstraintKind {
         PRIMARY_KEY,
         UNIQUE,
+        UNIQUE_INDEX,
         FOREIGN_KEY,
         CHECK
     }

@@ -237,7 +237,7 @@ final class SchemaStatementParser {
 
     private CreateIndex parseCreateIndex(boolean isUnique) {
         tokens.accept("concurrently");
-        tokens.accept("if", "not", "exists");
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
         String name = tokens.isAt("on") ? null : tokens.parseIdentifier();
         tokens.expect("on");
         ObjectName table = tokens.parseQualifiedName();
@@ -248,12 +248,18 @@ final class SchemaStatementParser {
         for (SqlExpression key : tokens.parseParenthesizedList(this::parseIndexKey)) {
             if (key instanceof SqlExpression.ColumnName column) {
                 columnNames.add(column.parts().getLast());
+            } else if (isUnique) {
+                throw SqlText.createUnsupported("a unique index on an expression", key.position());
             }
+        }
+        if (isUnique && !tokens.isAtStatementEnd()) {
+            throw tokens.createUnsupported(
+                    "a unique index with " + Ascii.toUpperCase(tokens.peek().value()));
         }
         if (tokens.isAtAny("include", "with", "where")) {
             tokens.skipToStatementEnd(); // No index is built.
         }
-        return new CreateIndex(name, isUnique, table, List.copyOf(columnNames));
+        return new CreateIndex(name, isUnique, ifNotExists, table, List.copyOf(columnNames));
     }
 
     private SqlExpression parseIndexKey() {
@@ -290,11 +296,12 @@ final class SchemaStatementParser {
         tokens.accept("table");
         tokens.accept("only");
         List<ObjectName> tables = tokens.parseList(tokens::parseQualifiedName);
+        boolean restartsSequences = tokens.isAt("restart");
         if (tokens.acceptAny("restart", "continue")) {
             tokens.expect("identity");
         }
         elements.parseDropBehavior();
-        return new Truncate(tables);
+        return new Truncate(tables, restartsSequences);
     }
 
     private SchemaStatement parseComment() {

@@ -1,6 +1,10 @@
 package gangway.sql.syntax;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import gangway.columnar.SqlState;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.sql.syntax.AlterAction.AddColumn;
 import gangway.sql.syntax.AlterAction.AddConstraint;
 import gangway.sql.syntax.AlterAction.DropColumn;
@@ -16,12 +20,39 @@ import gangway.sql.syntax.SchemaStatement.ColumnSpecification;
 import gangway.sql.syntax.SchemaStatement.Constraint;
 import gangway.sql.syntax.SchemaStatement.ConstraintKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses column definitions, constraints and the actions of {@code ALTER TABLE}. */
 final class TableElementParser {
+    private static final ImmutableMap<String, String> TYPES_BY_SERIAL_NAME = ImmutableMap.of(
+            "smallserial",
+            "int2",
+            "serial2",
+            "int2",
+            "serial",
+            "int4",
+            "serial4",
+            "int4",
+            "bigserial",
+            "int8",
+            "serial8",
+            "int8");
+
+    private static final ImmutableList<String> LIKE_PROPERTIES = ImmutableList.of(
+            "comments",
+            "compression",
+            "constraints",
+            "defaults",
+            "generated",
+            "identity",
+            "indexes",
+            "statistics",
+            "storage");
+
     private final TokenCursor tokens;
     private final ExpressionParser expressions;
     private final TypeParser types;
@@ -39,46 +70,97 @@ final class TableElementParser {
     /** Parses a column definition, and adds the constraints written on it to {@code constraints}. */
     ColumnSpecification parseColumn(List<Constraint> constraints) {
         String name = tokens.parseIdentifier();
-        TypeName type = types.parseType();
+        String serialType = TYPES_BY_SERIAL_NAME.get(tokens.peek().getSyntax());
+        SchemaStatement.SequenceSpecification sequence = null;
+        if (serialType != null) {
+            tokens.next();
+            sequence = new SchemaStatement.SequenceSpecification(ColumnSequence.Kind.SERIAL, null, 1);
+        }
+        TypeName type = serialType == null ? types.parseType() : SqlParser.parseTypeName(serialType);
         boolean isNotNull = false;
         String defaultText = null;
         while (true) {
             String constraintName = parseOptionalConstraintName();
-            tokens.rejectFeature("generated");
+
             tokens.rejectFeature("collate");
             if (tokens.accept("not", "null")) {
                 isNotNull = true;
             } else if (defaultText == null && tokens.accept("default")) {
                 defaultText = tokens.captureText(expressions::parseOperand);
+            } else if (sequence == null && tokens.isAt("generated")) {
+                sequence = parseIdentity();
             } else if (isAtConstraint()) {
                 constraints.add(parseConstraint(constraintName, () -> List.of(name)));
             } else if (!tokens.accept("null")) {
-                return new ColumnSpecification(name, type, isNotNull, defaultText);
+                if (sequence != null && defaultText != null) {
+                    throw SqlText.createError(
+                            SqlState.SYNTAX_ERROR,
+                            "both a default and a sequence are specified for column \"%s\"".formatted(name),
+                            tokens.getPosition());
+                }
+                return new ColumnSpecification(name, type, isNotNull || sequence != null, defaultText, sequence);
             }
         }
     }
 
-    /** Parses what follows {@code LIKE}. Of the properties that it can include, only defaults are copied. */
-    SchemaStatement.LikeClause parseLikeClause() {
-        ObjectName relation = tokens.parseQualifiedName();
-        boolean includesDefaults = false;
-        while (tokens.isAtAny("including", "excluding")) {
-            boolean isIncluded = tokens.next().matches("including");
-            if (tokens.acceptAny("all", "defaults")) {
-                includesDefaults = isIncluded;
+    private SchemaStatement.SequenceSpecification parseIdentity() {
+        ColumnSequence.Kind kind = parseIdentityKind();
+        tokens.expect("as");
+        if (tokens.isAt("(")) {
+            throw tokens.createUnsupported("a generated column");
+        }
+        tokens.expect("identity");
+        Long start = null;
+        long increment = 1;
+        for (boolean isOpen = tokens.accept("("); isOpen; isOpen = !tokens.accept(")")) {
+            if (tokens.accept("start", "with") || tokens.accept("start")) {
+                start = parseLong();
+            } else if (tokens.accept("increment", "by") || tokens.accept("increment")) {
+                increment = parseLong();
+            } else if (tokens.accept("cache")) {
+                long _ = parseLong();
+            } else if (tokens.accept("no")) {
+                tokens.expectAny("minvalue", "maxvalue", "cycle");
             } else {
-                tokens.expectAny(
-                        "comments",
-                        "compression",
-                        "constraints",
-                        "generated",
-                        "identity",
-                        "indexes",
-                        "statistics",
-                        "storage");
+                throw tokens.createUnsupported("a sequence option other than START, INCREMENT and CACHE");
             }
         }
-        return new SchemaStatement.LikeClause(relation, includesDefaults);
+        return new SchemaStatement.SequenceSpecification(kind, start, increment);
+    }
+
+    private ColumnSequence.Kind parseIdentityKind() {
+        tokens.expect("generated");
+        if (tokens.accept("always")) {
+            return ColumnSequence.Kind.ALWAYS;
+        }
+        tokens.expect("by", "default");
+        return ColumnSequence.Kind.BY_DEFAULT;
+    }
+
+    private long parseLong() {
+        String sign = tokens.accept("-") ? "-" : "";
+        Long value = tokens.peek().kind() == Token.Kind.NUMBER
+                ? Longs.tryParse(sign + tokens.peek().value())
+                : null;
+        if (value == null) {
+            throw tokens.createSyntaxError();
+        }
+        tokens.next();
+        return value;
+    }
+
+    /** Parses what follows {@code LIKE}. */
+    SchemaStatement.LikeClause parseLikeClause() {
+        ObjectName relation = tokens.parseQualifiedName();
+        Set<String> included = new HashSet<>();
+        while (tokens.isAtAny("including", "excluding")) {
+            boolean isIncluded = tokens.next().matches("including");
+            List<String> properties = tokens.accept("all")
+                    ? LIKE_PROPERTIES
+                    : List.of(tokens.expectAny(LIKE_PROPERTIES.toArray(String[]::new)));
+            properties.forEach(isIncluded ? included::add : included::remove);
+        }
+        return new SchemaStatement.LikeClause(relation, Set.copyOf(included));
     }
 
     Constraint parseTableConstraint() {
@@ -93,11 +175,15 @@ final class TableElementParser {
         int position = tokens.getPosition();
         ConstraintKind kind;
         List<String> columnNames = List.of();
+        String checkText = null;
+        SchemaStatement.KeyReference reference = null;
         if (tokens.accept("check")) {
             kind = ConstraintKind.CHECK;
-            tokens.parseParenthesized(expressions::parseExpression);
+            checkText = tokens.parseParenthesized(() -> tokens.captureText(expressions::parseExpression));
         } else if (tokens.accept("unique")) {
             kind = ConstraintKind.UNIQUE;
+            tokens.rejectFeature("nulls", "not", "distinct");
+            tokens.accept("nulls", "distinct");
             columnNames = columnParser.get();
         } else if (tokens.accept("primary", "key")) {
             kind = ConstraintKind.PRIMARY_KEY;
@@ -107,14 +193,17 @@ final class TableElementParser {
             tokens.accept("foreign", "key");
             columnNames = columnParser.get();
             tokens.expect("references");
-            tokens.parseQualifiedName();
-            tokens.parseOptionalColumnNames();
+            reference =
+                    new SchemaStatement.KeyReference(tokens.parseQualifiedName(), tokens.parseOptionalColumnNames());
             tokens.rejectFeature("on", "delete");
             tokens.rejectFeature("on", "update");
         }
         tokens.rejectFeature("deferrable");
+        tokens.accept("not", "deferrable");
+        tokens.accept("initially", "immediate");
+        tokens.rejectFeature("not", "valid");
         boolean isEnforced = tokens.accept("enforced") || !tokens.accept("not", "enforced");
-        return new Constraint(kind, name, columnNames, isEnforced, position);
+        return new Constraint(kind, name, columnNames, checkText, reference, isEnforced, position);
     }
 
     /** Parses one action. A new column is followed by an action for each of its constraints. */
@@ -179,6 +268,17 @@ final class TableElementParser {
         if (tokens.accept("owner", "to")) {
             return new SetOwner(tokens.parseIdentifier());
         }
+        if (tokens.accept("drop", "constraint")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            String name = tokens.parseIdentifier();
+            parseDropBehavior();
+            return new AlterAction.DropConstraint(name, ifExists);
+        }
+        if (tokens.accept("rename", "constraint")) {
+            String name = tokens.parseIdentifier();
+            tokens.expect("to");
+            return new AlterAction.RenameConstraint(name, tokens.parseIdentifier());
+        }
         tokens.rejectFeature(tokens.peek().value(), "constraint");
         String verb = tokens.expectAny("rename", "drop", "alter");
         tokens.accept("column");
@@ -197,7 +297,20 @@ final class TableElementParser {
                     types.parseType(),
                     tokens.accept("using") ? tokens.captureText(this::parseConversion) : null);
         }
+        if (tokens.accept("add")) {
+            return new AlterAction.AddIdentity(columnName, parseIdentity());
+        }
+        if (tokens.accept("drop", "identity")) {
+            return new AlterAction.DropIdentity(columnName, tokens.accept("if", "exists"));
+        }
+        if (tokens.accept("restart")) {
+            boolean hasValue = tokens.accept("with") || !(tokens.isAtStatementEnd() || tokens.isAt(","));
+            return new AlterAction.RestartSequence(columnName, hasValue ? parseLong() : null);
+        }
         boolean isSet = tokens.expectAny("set", "drop").equals("set");
+        if (isSet && tokens.isAt("generated")) {
+            return new AlterAction.SetIdentityKind(columnName, parseIdentityKind());
+        }
         if (tokens.accept("default")) {
             return new SetDefault(columnName, isSet ? tokens.captureText(expressions::parseExpression) : null);
         }

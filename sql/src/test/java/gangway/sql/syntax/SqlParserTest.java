@@ -64,7 +64,7 @@ final class SqlParserTest {
             SELECT 'a | 42601 | 8 | unterminated quoted string at or near "'a"
             SELECT 12abc | 42601 | 8 | trailing junk after numeric literal at or near "12abc"
             SELECT $0 | 42P02 | 8 | there is no parameter $0
-            DELETE FROM t RETURNING a | 0A000 | 15 | RETURNING is not supported
+            CREATE TABLE t (a int UNIQUE DEFERRABLE) | 0A000 | 30 | DEFERRABLE is not supported
             """)
     void reportsErrorWithPosition(String sql, String sqlState, int position, String message) {
         SqlError error = catchThrowableOfType(SqlException.class, () -> SqlParser.parseStatement(sql))

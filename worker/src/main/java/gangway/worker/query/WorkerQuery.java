@@ -26,6 +26,7 @@ import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SequenceValues;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
@@ -52,6 +53,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -217,6 +219,17 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     void refundSentBytes() {
         flow.refundBytes();
+    }
+
+    @Override
+    public CompletableFuture<long[]> requestSequenceValues(long tableId, int sequenceId, int count) {
+        // The end of the query, or of the connection, ends the wait.
+        return endpoint.request(
+                        coordinator,
+                        new SequenceValues.SequenceRequest(getGrant().grantIndex(), tableId, sequenceId, count),
+                        SequenceValues.class,
+                        Duration.ofDays(1))
+                .thenApply(SequenceValues::values);
     }
 
     NodeAddress getCoordinator() {

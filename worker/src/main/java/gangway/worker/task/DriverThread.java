@@ -1,5 +1,8 @@
 package gangway.worker.task;
 
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.engine.context.DriverContext;
 import gangway.expression.SessionValues;
 import gangway.rpc.stream.Waiter;
@@ -8,6 +11,7 @@ import gangway.worker.scheduler.ScheduledThread;
 import gangway.worker.scheduler.ScheduledThread.BlockingCall;
 import gangway.worker.task.WorkerActivity.State;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -115,6 +119,21 @@ public final class DriverThread implements DriverContext, Waiter {
     @Override
     public void sleep(long durationNanos) {
         recordWait(State.SLEEP, () -> runBlocking(() -> TimeUnit.NANOSECONDS.sleep(durationNanos)));
+    }
+
+    @Override
+    public long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
+        try {
+            return awaitFuture(query.requestSequenceValues(tableId, sequenceId, count));
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof SqlException cause
+                    ? cause
+                    : new SqlException(
+                            new SqlError(
+                                    SqlState.SERIALIZATION_FAILURE,
+                                    "the coordinator did not answer the request for sequence values"),
+                            exception);
+        }
     }
 
     @Override

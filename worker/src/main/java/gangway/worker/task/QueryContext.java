@@ -7,6 +7,7 @@ import gangway.rpc.query.SharedPlan;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** What the tasks of one query on one worker share. Thread-safe. */
 public interface QueryContext {
@@ -35,4 +36,7 @@ public interface QueryContext {
 
     /** Probes the links to {@code workerIndexes} if they stay silent, and returns those that are broken for {@code minTimeout}. */
     Set<Integer> findBrokenLinks(Set<Integer> workerIndexes, Duration minTimeout);
+
+    /** Asks the query's coordinator for the next {@code count} values of a sequence. */
+    CompletableFuture<long[]> requestSequenceValues(long tableId, int sequenceId, int count);
 }

@@ -1,5 +1,6 @@
 package gangway.worker.task;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -68,6 +69,10 @@ record RowClustering(TableDefinition table, SortBuffers buffers, Runnable checkp
     @Override
     public boolean isKeyColumn(int columnIndex) {
         return table.getDistributionColumnIndexes().contains(columnIndex)
+                || Iterables.any(
+                        table.listEnforcedKeys(),
+                        key -> key.columnIds()
+                                .contains(table.columns().get(columnIndex).id()))
                 || table.clusterKeys().stream()
                         .anyMatch(key ->
                                 key.truncationUnit() == null && table.getColumnIndex(key.columnId()) == columnIndex);

@@ -16,8 +16,12 @@ import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
 import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.BatchSizes;
+import gangway.expression.evaluation.Evaluator;
+import gangway.plan.Partitioning;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
+import gangway.plan.node.RowChecker;
+import gangway.plan.node.WriteRules;
 import gangway.rpc.query.HistoryScan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
@@ -39,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows,
- * and makes the segments durable on the shards' replicas. Confined to one driver.
+ * and makes the segments durable on the shards' replicas. Every row of a statement passes its constraint checks.
+ * Confined to one driver.
  */
 final class TableWriter implements BatchSink, AutoCloseable {
     private static final long MAX_SCRATCH_BYTES = 8L << 20;
@@ -58,6 +63,13 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final Runnable checkpoint;
     private final LongAdder writtenBytes;
     private final MergeKeyCollector mergeKeys;
+    private final RowChecker rowChecker;
+    private final List<UniqueKeyChecker> keyCheckers;
+    private final @Nullable RowChangeApplier changes;
+    private final @Nullable Evaluator returnedValues;
+    private final BatchSink output;
+    private final DriverThread driver;
+    private final Map<Integer, TaskAssignment.Replicas> replicasByShard;
     private final List<StatisticsCollector> statistics;
     private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
     private final BatchBuilder insertedRows;
@@ -78,12 +90,17 @@ final class TableWriter implements BatchSink, AutoCloseable {
             QueryContext query,
             TaskServices services,
             LongAdder writtenBytes,
-            Runnable checkpoint) {
+            DriverThread driver,
+            BatchSink output) {
         this.writtenBytes = writtenBytes;
-        mergeKeys = new MergeKeyCollector(node.table(), query.getPlan().mergeKeyColumnIds());
+        this.driver = driver;
+        this.output = output;
+        checkpoint = driver::checkpoint;
+        replicasByShard = assignment.replicasByShard();
+        mergeKeys = new MergeKeyCollector(node, query.getPlan().mergeKeyColumnIds());
         clustering = new RowClustering(node.table(), new SortBuffers(), checkpoint);
         this.node = node;
-        this.checkpoint = checkpoint;
+
         isCompaction = assignment.isCompaction();
         isRestore = assignment.isRestore();
         storesRowIds = node.storesRowIds();
@@ -112,6 +129,18 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 .toList();
         insertedRows = new BatchBuilder(node.input().getOutputTypes());
         rowOffsetsByShard = new int[node.table().getShardCount() + 1];
+        // A check may depend on the time or the time zone, and a backup must be restored whole.
+        rowChecker = new RowChecker(
+                node.table(), isRestore ? List.of() : query.getPlan().checks(), driver);
+        StoredRows storedRows = new StoredRows(services.store(), node.table(), replicasByShard, checkpoint);
+        keyCheckers = node.readsTable()
+                ? node.table().listEnforcedKeys().stream()
+                        .map(key -> new UniqueKeyChecker(key, storedRows, writersByShard, query))
+                        .toList()
+                : List.of();
+        WriteRules rules = query.getPlan().writeRules();
+        returnedValues = rules.returnedValues().isEmpty() ? null : Evaluator.compileAll(rules.returnedValues(), driver);
+        changes = rules.changes().isEmpty() ? null : new RowChangeApplier(node, this, storedRows, query, driver);
     }
 
     /** Starts a compaction's segment for each shard of {@code scan}, with the deletions that the scan can't apply. */
@@ -138,15 +167,49 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     @Override
     public void writeBatch(int worker, Batch batch) {
+        if (changes != null) {
+            changes.addRows(batch);
+            return;
+        }
         Batch rows = node.operation() == PlanNode.TableWrite.Operation.INSERT ? batch : applyDeletions(batch);
         rows = stamper == null ? rows : stamper.stampRows(rows);
+        // A copy includes rows that another segment deletes, and those may precede a constraint.
+        if (!storesRowIds) {
+            checkRows(rows);
+        }
+        addRows(rows);
+        returnRows(
+                node.operation() == PlanNode.TableWrite.Operation.DELETE
+                        ? new Batch(
+                                batch.rowCount(),
+                                Arrays.copyOfRange(
+                                        batch.columns(), ColumnDefinition.ROW_ID.size(), batch.columns().length))
+                        : rows);
+    }
+
+    void checkRows(Batch rows) {
+        if (rows.rowCount() > 0) {
+            rowChecker.checkRows(rows);
+        }
+    }
+
+    boolean returnsRows() {
+        return returnedValues != null;
+    }
+
+    /** Emits the {@link WriteRules#returnedValues} of {@code rows}, if there are any. */
+    void returnRows(Batch rows) {
+        if (returnedValues != null && rows.rowCount() > 0) {
+            output.writeBatch(Partitioning.NO_WORKER, returnedValues.evaluateAll(rows));
+        }
+    }
+
+    /** Stores {@code rows}, in which the shard follows the columns of the table. */
+    void addRows(Batch rows) {
         if (rows.rowCount() == 0) {
             return;
         }
-        // A copy includes rows that another segment deletes, and those may precede a constraint.
-        if (!storesRowIds) {
-            node.table().checkNotNullConstraints(rows);
-        }
+        keyCheckers.forEach(checker -> checker.addRows(rows));
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
         }
@@ -155,7 +218,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
     }
 
     /** Waits until each segment is durable on each replica that is able to store it. */
-    TaskReport.Write finishWrite(DriverThread driver, Map<Integer, TaskAssignment.Replicas> replicasByShard) {
+    TaskReport.Write finishWrite() {
+        if (changes != null) {
+            changes.finishInput();
+        }
         SegmentReplicator replicator =
                 new SegmentReplicator(driver, query, services.transfer(), replicasByShard, getWriteKind());
         for (ShardWriter writer : writersByShard.values()) {
@@ -168,6 +234,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
             driver.checkpoint();
         }
         ListMultimap<SegmentId, Integer> durableWorkers = replicator.awaitDurableWorkers();
+        keyCheckers.forEach(UniqueKeyChecker::checkKeys);
 
         Map<Integer, ColumnStatistics> statisticsByColumnId = new TreeMap<>();
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
@@ -188,6 +255,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
     @Override
     public void close() {
         query.getMemoryQuota().release(reservedBytes + reservedFixedBytes);
+        keyCheckers.forEach(UniqueKeyChecker::releaseMemory);
+        if (changes != null) {
+            changes.releaseMemory();
+        }
         try (Closer closer = Closer.create()) {
             writersByShard.values().forEach(writer -> closer.register(writer::close));
         } catch (IOException exception) {
@@ -228,18 +299,22 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private void deleteRow(int shard, Batch batch, int rowIndex) {
         long writeId = getLongs(batch, node.getShardColumn() + 1)[rowIndex];
         long storedRowIndex = getLongs(batch, node.getShardColumn() + 2)[rowIndex];
-        if (!getWriter(shard).deleteRow(writeId, storedRowIndex)
+        boolean isUpdate = node.operation() == PlanNode.TableWrite.Operation.UPDATE
+                || (node.operation() == PlanNode.TableWrite.Operation.MERGE
+                        && getLongs(batch, node.getShardColumn() + 3)[rowIndex] == 0);
+        if (!deleteRow(shard, writeId, storedRowIndex, isUpdate)
                 && node.operation() != PlanNode.TableWrite.Operation.DELETE) {
             throw new SqlException(
                     SqlState.CARDINALITY_VIOLATION,
                     node.operation() + " cannot affect a row a second time",
                     "Ensure that at most one source row matches each target row.");
         }
-        updatedRowCount += switch (node.operation()) {
-            case INSERT, DELETE -> 0;
-            case UPDATE -> 1;
-            case MERGE -> 1 - getLongs(batch, node.getShardColumn() + 3)[rowIndex];
-        };
+    }
+
+    /** Returns false if this write has already deleted the row. {@code isUpdate} says that it also adds a new version of it. */
+    boolean deleteRow(int shard, long writeId, long rowIndex, boolean isUpdate) {
+        updatedRowCount += isUpdate ? 1 : 0;
+        return getWriter(shard).deleteRow(writeId, rowIndex);
     }
 
     /** Groups {@code rows} by shard with a counting sort, which keeps their order. */
@@ -247,7 +322,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (!storesRowIds && !isRestore) {
             BatchSizes.checkStoredRows(rows);
         }
-        long[] shards = getLongs(rows, node.getShardColumn());
+        long[] shards = getLongs(rows, columns.size());
         Arrays.fill(rowOffsetsByShard, 0);
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             rowOffsetsByShard[(int) shards[rowIndex] + 1]++;
@@ -274,7 +349,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     }
 
     /** Bitmaps cannot spill, so they first take over memory of the row buffers, which can be flushed. */
-    private void reserveDeletionMemory() {
+    void reserveDeletionMemory() {
         long addedBytes = -deletionBytes;
         for (ShardWriter writer : writersByShard.values()) {
             addedBytes += writer.getEncoder().getDeletionBytes();
@@ -357,7 +432,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         return new Batch(rows.rowCount(), vectors);
     }
 
-    private static long[] getLongs(Batch batch, int columnIndex) {
+    static long[] getLongs(Batch batch, int columnIndex) {
         return ((LongVector) batch.getColumn(columnIndex)).values();
     }
 }

@@ -67,13 +67,13 @@ public final class TaskRunner implements TaskContext {
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {
-                try (TableWriter writer =
-                        new TableWriter(node, assignment, query, services, writtenBytes, driver::checkpoint)) {
+                try (TableWriter writer = new TableWriter(
+                        node, assignment, query, services, writtenBytes, driver, output.openSink(driver, null))) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
                     }
                     execution.runDriver(driver, writer);
-                    write = writer.finishWrite(driver, assignment.replicasByShard());
+                    write = writer.finishWrite();
                 }
             } else {
                 execution.runDriver(driver, output.openSink(driver, outputCopy));

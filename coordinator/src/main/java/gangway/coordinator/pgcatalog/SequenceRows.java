@@ -1,0 +1,105 @@
+package gangway.coordinator.pgcatalog;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Table;
+import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.ColumnSequence;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.sql.syntax.ObjectName;
+import gangway.sql.syntax.SqlParser;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The names and catalog rows of sequences. A sequence belongs to its column, and is no relation in {@code pg_class}. */
+public final class SequenceRows {
+    /** A sequence of {@code table}. */
+    public record SequenceEntry(TableDefinition table, ColumnSequence sequence) {
+        int getOid() {
+            return Oids.getNamedPartOid(Oids.getRelationOid(table.id()), "sequence", sequence.name());
+        }
+
+        String formatName() {
+            return Identifiers.quoteIfNeeded(table.name().schema()) + "." + Identifiers.quoteIfNeeded(sequence.name());
+        }
+    }
+
+    private SequenceRows() {}
+
+    /** Returns the sequence that the first argument identifies, by name or by identifier. */
+    public static SequenceEntry requireSequence(CatalogView view, FunctionArguments arguments) {
+        return (arguments.isString(0)
+                        ? findSequence(view, SqlParser.parseQualifiedName(arguments.getString(0)))
+                        : findSequence(view.getCatalog(), arguments.getInt(0)))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "sequence \"%s\" does not exist"
+                                .formatted(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0))));
+    }
+
+    static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {
+        Predicate<SequenceEntry> hasName = entry -> entry.sequence().name().equals(name.getName());
+        return Stream.ofNullable(
+                        view.searchTable(name, table -> listEntries(table).anyMatch(hasName)))
+                .flatMap(SequenceRows::listEntries)
+                .filter(hasName)
+                .findFirst();
+    }
+
+    static Optional<SequenceEntry> findSequence(Catalog catalog, int oid) {
+        return listEntries(catalog).filter(entry -> entry.getOid() == oid).findFirst();
+    }
+
+    static @Nullable SequenceEntry findSequence(Relation relation, ColumnDefinition column) {
+        return relation instanceof TableDefinition table
+                        && table.findSequence(column.id()) instanceof ColumnSequence sequence
+                ? new SequenceEntry(table, sequence)
+                : null;
+    }
+
+    /** Returns the default that the catalogs show. An identity column has none. */
+    static @Nullable String findDefaultText(Relation relation, ColumnDefinition column) {
+        return findSequence(relation, column) instanceof SequenceEntry entry
+                        && entry.sequence().kind() == ColumnSequence.Kind.SERIAL
+                ? "nextval('%s'::regclass)".formatted(entry.formatName().replace("'", "''"))
+                : column.defaultSql();
+    }
+
+    /** Returns {@code ALWAYS} or {@code BY DEFAULT} for an identity column, and otherwise null. */
+    static @Nullable String findIdentityKind(Relation relation, ColumnDefinition column) {
+        return findSequence(relation, column) instanceof SequenceEntry entry
+                        && entry.sequence().kind() != ColumnSequence.Kind.SERIAL
+                ? entry.sequence().kind().name().replace('_', ' ')
+                : null;
+    }
+
+    static Stream<CatalogRow> listSequences(CatalogObjects objects) {
+        return listEntries(objects.getCatalog()).map(entry -> {
+            DataType type = entry.table().getColumn(entry.sequence().columnId()).type();
+            long maxValue = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * PostgresTypes.getLength(type));
+            boolean isAscending = entry.sequence().increment() > 0;
+            return new CatalogRow()
+                    .set("seqrelid", entry.getOid())
+                    .set("seqtypid", type.getOid())
+                    .set("seqstart", entry.sequence().start())
+                    .set("seqincrement", entry.sequence().increment())
+                    .set("seqmax", isAscending ? maxValue : -1L)
+                    .set("seqmin", isAscending ? 1L : ~maxValue)
+                    .set("seqcache", 1L);
+        });
+    }
+
+    private static Stream<SequenceEntry> listEntries(Catalog catalog) {
+        return catalog.tables().values().stream().map(Table::definition).flatMap(SequenceRows::listEntries);
+    }
+
+    private static Stream<SequenceEntry> listEntries(TableDefinition table) {
+        return table.sequences().stream().map(sequence -> new SequenceEntry(table, sequence));
+    }
+}

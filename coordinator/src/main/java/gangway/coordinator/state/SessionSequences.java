@@ -1,0 +1,166 @@
+package gangway.coordinator.state;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Table;
+import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.plan.catalog.ColumnSequence;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's use of sequences. Their values are not part of its transaction, except those of a sequence that the transaction has
+ * created or restarted, which no other session sees yet. Thread-safe while the session waits for its statement.
+ */
+public final class SessionSequences {
+    private record SequenceKey(long tableId, int sequenceId) {}
+
+    private final SessionState session;
+
+    /** The last values of the transaction's own sequences, by the change that began them, so that a savepoint undoes both. */
+    private final IdentityHashMap<CatalogChange, Map<SequenceKey, Long>> uncommittedValues = new IdentityHashMap<>();
+
+    private final Map<SequenceKey, Long> currentValues = new HashMap<>();
+    private @Nullable Long latestValue;
+
+    SessionSequences(SessionState session) {
+        this.session = session;
+    }
+
+    /** Returns the next {@code count} values of a sequence of {@code table}, as the transaction sees it. */
+    public long[] reserveValues(Table table, ColumnSequence sequence, int count) {
+        Long firstValue = reserveUncommittedValues(table, sequence, count);
+        if (firstValue == null) {
+            firstValue = awaitCommit(getControlPlane().getSequences().reserveValues(table.getId(), sequence, count));
+        }
+        long[] values = LongStream.iterate(firstValue, value -> value + sequence.increment())
+                .limit(count)
+                .toArray();
+        synchronized (this) {
+            latestValue = values[count - 1];
+            currentValues.put(new SequenceKey(table.getId(), sequence.id()), latestValue);
+        }
+        return values;
+    }
+
+    private synchronized @Nullable Long reserveUncommittedValues(Table table, ColumnSequence sequence, int count) {
+        SequenceKey key = new SequenceKey(table.getId(), sequence.id());
+        Map<SequenceKey, Long> values = findUncommittedValues(key);
+        if (values == null) {
+            return null;
+        }
+        Long lastValue = values.getOrDefault(
+                key, table.attributes().lastValuesBySequenceId().get(sequence.id()));
+        values.put(key, sequence.advanceValue(lastValue, count));
+        return sequence.advanceValue(lastValue, 1);
+    }
+
+    /** Runs {@code setval}. Unless {@code isUsed}, {@code value} is the next value, and not the last. */
+    public void setValue(long tableId, ColumnSequence sequence, long value, boolean isUsed) {
+        SequenceKey key = new SequenceKey(tableId, sequence.id());
+        long lastValue = isUsed ? value : sequence.advanceValue(value, -1);
+        Map<SequenceKey, Long> values = findUncommittedValues(key);
+        if (values == null) {
+            var _ = awaitCommit(getControlPlane().commitTransaction(List.of(createChange(key, lastValue)), List.of()));
+        }
+        synchronized (this) {
+            if (values != null) {
+                values.put(key, lastValue);
+            }
+            if (isUsed) {
+                currentValues.put(key, value);
+            }
+        }
+    }
+
+    /** Makes {@code nextValue} the next value, as part of the transaction. */
+    public void restartSequence(long tableId, ColumnSequence sequence, long nextValue) {
+        session.getTransaction()
+                .addChange(createChange(new SequenceKey(tableId, sequence.id()), sequence.advanceValue(nextValue, -1)));
+    }
+
+    /** Returns the value of {@code currval}. */
+    public synchronized long getCurrentValue(long tableId, ColumnSequence sequence) {
+        return requireDefined(
+                currentValues.get(new SequenceKey(tableId, sequence.id())),
+                "currval of sequence \"%s\"".formatted(sequence.name()));
+    }
+
+    /** Returns the value of {@code lastval}. */
+    public synchronized long getLatestValue() {
+        return requireDefined(latestValue, "lastval");
+    }
+
+    /** Adds the last values of the transaction's own sequences to it, before its commit. */
+    synchronized void addUncommittedValues() {
+        Map<SequenceKey, Long> lastValues = new LinkedHashMap<>();
+        for (Map<SequenceKey, Long> values : List.copyOf(uncommittedValues.values())) {
+            values.keySet().forEach(key -> {
+                Map<SequenceKey, Long> latest = findUncommittedValues(key);
+                if (latest != null && latest.get(key) instanceof Long value) {
+                    lastValues.put(key, value);
+                }
+            });
+        }
+        uncommittedValues.clear();
+        lastValues.forEach((key, value) -> {
+            if (session.getTransaction().getCatalog().findTable(key.tableId()) != null) {
+                session.getTransaction().addChange(createChange(key, value));
+            }
+        });
+    }
+
+    /** Returns null for a sequence that other sessions share. */
+    private synchronized @Nullable Map<SequenceKey, Long> findUncommittedValues(SequenceKey key) {
+        for (CatalogChange change : session.getTransaction().listChanges().reversed()) {
+            boolean beginsSequence = switch (change) {
+                case CatalogChange.CreateTable create -> create.definition().id() == key.tableId();
+                case CatalogChange.UndropTable undrop ->
+                    undrop.creation().definition().id() == key.tableId();
+                case CatalogChange.AlterRelationAttributes(long tableId, AttributeChange.SetSequenceValue set) ->
+                    key.equals(new SequenceKey(tableId, set.sequenceId()));
+                default -> false;
+            };
+            if (beginsSequence) {
+                return uncommittedValues.computeIfAbsent(change, _ -> new HashMap<>());
+            }
+        }
+        return null;
+    }
+
+    /** Several threads may wait, and the statement's ticket must remain the target of a cancellation. */
+    private <T> T awaitCommit(CompletableFuture<T> commit) {
+        while (Blocking.awaitFuture(
+                commit.handle((_, _) -> false).completeOnTimeout(true, 100, TimeUnit.MILLISECONDS))) {
+            session.getCancellation().throwIfCanceled();
+        }
+        return Blocking.awaitFuture(commit);
+    }
+
+    private ControlPlane getControlPlane() {
+        return session.getServices().getControlPlane();
+    }
+
+    private static CatalogChange createChange(SequenceKey key, long lastValue) {
+        return new CatalogChange.AlterRelationAttributes(
+                key.tableId(), new AttributeChange.SetSequenceValue(key.sequenceId(), lastValue));
+    }
+
+    private static long requireDefined(@Nullable Long value, String description) {
+        if (value == null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, description + " is not yet defined in this session");
+        }
+        return value;
+    }
+}
