@@ -1,9 +1,7 @@
 package gangway.control.health;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -11,16 +9,11 @@ import gangway.control.catalog.FailureDomains;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -32,12 +25,6 @@ public final class HealthAggregator {
     /** For how long evidence counts after its latest report. */
     static final long RETENTION_MILLIS = 3_000;
 
-    /** A single broken link may be congestion, so it suffices only when it has lasted this long. Two suffice after half of it. */
-    static final long PERSISTENCE_MILLIS = 4_000;
-
-    /** Packet loss silences a few links of many workers for a second or two. An outage silences many links of one. */
-    private static final int MAX_REQUIRED_LINK_COUNT = 12;
-
     /** A host counts as silent if its workers have broken links to one host in this many, or to the following number of hosts. */
     private static final int HOSTS_PER_REQUIRED_HOST = 8;
 
@@ -47,13 +34,6 @@ public final class HealthAggregator {
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
     private static final int WORKERS_PER_AVOIDED_WORKER = 8;
 
-    /** {@code reporter} is a worker index, or a negative number that stands for one coordinator. */
-    private record BrokenLink(int reporter, int workerIndex, long durationMillis) {
-        BrokenLink subtractDelay(long delayMillis) {
-            return new BrokenLink(reporter, workerIndex, durationMillis - delayMillis);
-        }
-    }
-
     /** A node's latest report, and since when its reports have named each unreachable worker. */
     private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
 
@@ -62,8 +42,11 @@ public final class HealthAggregator {
     /** Some single worker is often silent for a moment, which must not delay the verdict on a whole host. */
     private final FalseAlarms hostFalseAlarms = new FalseAlarms();
 
+    /** A reporter is a node of the {@link LinkGraph}. */
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
+
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
+    private final RepeatedOutages outages = new RepeatedOutages();
     private Set<Integer> unreachableWorkers = Set.of();
 
     static int getMaxAvoidedCount(int workerCount) {
@@ -89,19 +72,22 @@ public final class HealthAggregator {
                 index -> index < workers.size() && workers.get(index).isAlive();
         evidenceByReporter.keySet().removeIf(reporter -> reporter >= 0 && !isAlive.test(reporter));
         evidenceByReporter.values().removeIf(evidence -> nowMillis - evidence.receivedAtMillis() > RETENTION_MILLIS);
-        if (evidenceByReporter.isEmpty()) {
+        if (evidenceByReporter.isEmpty() || workers.isEmpty()) {
             unreachableWorkers = Set.of();
             falseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
             hostFalseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
-            return new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), degradedWorkers);
+            return new ClusterHealth(
+                    Set.of(),
+                    Set.of(),
+                    Set.of(),
+                    Set.of(),
+                    addUnstableWorkers(degradedWorkers, workers, Set.of(), nowMillis));
         }
         int maxCount = getMaxAvoidedCount(workers.size());
         int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
-        Set<BrokenLink> links = listBrokenLinks(isAlive, nowMillis);
+        LinkGraph links = createLinkGraph(workers, isAlive, nowMillis);
         Set<Integer> silentHostWorkers = findSilentHostWorkers(links, workers, 1);
-        Set<Integer> cover = coverBrokenLinks(
-                new HashSet<>(links),
-                workers,
+        Set<Integer> cover = links.findCover(
                 Math.max(maxCount, maxRackCount),
                 index -> unreachableWorkers.contains(index)
                         ? 0
@@ -123,12 +109,18 @@ public final class HealthAggregator {
                 slowReports.elementSet(),
                 index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
         Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, findSilentHostWorkers(links, workers, 3), workers);
+        Set<Integer> avoidedWorkers = wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers;
         return new ClusterHealth(
-                wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers,
+                avoidedWorkers,
                 findReporters(HealthReport::isStopping),
                 slowWorkers.size() <= maxCount ? slowWorkers : Set.of(),
                 findReporters(HealthReport::isDiskStalled),
-                degradedWorkers);
+                addUnstableWorkers(degradedWorkers, workers, avoidedWorkers, nowMillis));
+    }
+
+    private Set<Integer> addUnstableWorkers(
+            Set<Integer> degradedWorkers, List<Worker> workers, Set<Integer> avoidedWorkers, long nowMillis) {
+        return Set.copyOf(Sets.union(degradedWorkers, outages.updateVerdict(workers, avoidedWorkers, nowMillis)));
     }
 
     private Set<Integer> findReporters(Predicate<HealthReport> predicate) {
@@ -140,28 +132,13 @@ public final class HealthAggregator {
      * Returns the workers of hosts whose links to many other hosts are broken. Few do not suffice, because a starved host reports
      * all of its peers. {@code divisor} lowers the required evidence.
      */
-    private static Set<Integer> findSilentHostWorkers(Set<BrokenLink> links, List<Worker> workers, int divisor) {
-        long hostCount = workers.stream()
-                .map(worker -> worker.identity().host())
-                .distinct()
-                .count();
-        int minHostCount =
-                Math.ceilDiv(Math.clamp(hostCount / HOSTS_PER_REQUIRED_HOST, 2, MAX_REQUIRED_HOST_COUNT), divisor);
-        int minLinkCount = Math.ceilDiv(getRequiredWeight(workers), divisor);
-        ListMultimap<Integer, String> peerHostsByNode = ArrayListMultimap.create();
-        for (BrokenLink link : links) {
-            peerHostsByNode.put(link.workerIndex(), getHost(link.reporter(), workers));
-            peerHostsByNode.put(link.reporter(), getHost(link.workerIndex(), workers));
-        }
+    private static Set<Integer> findSilentHostWorkers(LinkGraph links, List<Worker> workers, int divisor) {
+        int minHostCount = Math.ceilDiv(
+                Math.clamp(links.getHostCount() / HOSTS_PER_REQUIRED_HOST, 2, MAX_REQUIRED_HOST_COUNT), divisor);
+        int minLinkCount = Math.ceilDiv(links.getRequiredWeight(), divisor);
         return selectWholeHosts(
-                index -> peerHostsByNode.get(index).size() >= minLinkCount
-                        && Set.copyOf(peerHostsByNode.get(index)).size() >= minHostCount,
+                index -> links.countLinks(index) >= minLinkCount && links.countPeerHosts(index) >= minHostCount,
                 workers);
-    }
-
-    /** All coordinators count as one host. */
-    private static String getHost(int node, List<Worker> workers) {
-        return node < 0 ? "" : workers.get(node).identity().host();
     }
 
     /** Returns the live workers of each host that has several, all of which satisfy {@code predicate}. */
@@ -178,73 +155,18 @@ public final class HealthAggregator {
                 .collect(Collectors.toSet());
     }
 
-    private static int getRequiredWeight(List<Worker> workers) {
-        return Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
-    }
-
-    private Set<BrokenLink> listBrokenLinks(IntPredicate isAlive, long nowMillis) {
-        Set<BrokenLink> links = new HashSet<>();
+    private LinkGraph createLinkGraph(List<Worker> workers, IntPredicate isAlive, long nowMillis) {
+        int maxLinkCount = evidenceByReporter.values().stream()
+                .mapToInt(evidence -> evidence.brokenSinceMillis().size())
+                .sum();
+        LinkGraph links = new LinkGraph(workers, reportersByAddress.size(), maxLinkCount);
         evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
                 .forEach((workerIndex, sinceMillis) -> {
                     if (isAlive.test(workerIndex)) {
-                        links.add(new BrokenLink(reporter, workerIndex, nowMillis - sinceMillis));
+                        links.addLink(reporter, workerIndex, nowMillis - sinceMillis);
                     }
                 }));
         return links;
-    }
-
-    /**
-     * Stops at one worker more than {@code maxCount}. A coordinator in the cover is not returned, nor is a worker whose links are
-     * younger than its delay. They still explain those links, which would otherwise blame their other ends.
-     */
-    private static Set<Integer> coverBrokenLinks(
-            Set<BrokenLink> links, List<Worker> workers, int maxCount, IntToLongFunction delayMillisByWorker) {
-        int requiredWeight = getRequiredWeight(workers);
-        ListMultimap<Integer, BrokenLink> linksByNode = ArrayListMultimap.create();
-        Multiset<Integer> weights = HashMultiset.create();
-        Multiset<Integer> targets = HashMultiset.create();
-        for (BrokenLink link : links) {
-            targets.add(link.workerIndex());
-            for (int end : List.of(link.reporter(), link.workerIndex())) {
-                linksByNode.put(end, link);
-                weights.add(end, getWeight(link, end, requiredWeight));
-            }
-        }
-        // Ties go to the same host each time, so that a cut between two hosts blames only one.
-        Comparator<Integer> order = Comparator.<Integer>comparingInt(weights::count)
-                .thenComparingInt(targets::count)
-                .thenComparing(node -> getHost(node, workers))
-                .thenComparingInt(node -> node);
-        Set<Integer> cover = new TreeSet<>();
-        while (!weights.isEmpty() && cover.size() <= maxCount) {
-            int node = Collections.max(weights.elementSet(), order);
-            if (weights.count(node) < requiredWeight) {
-                break;
-            }
-            long delayMillis = node < 0 ? 0 : delayMillisByWorker.applyAsLong(node);
-            int delayedWeight = 0;
-            for (BrokenLink link : linksByNode.get(node)) {
-                if (links.remove(link)) {
-                    if (link.durationMillis() >= delayMillis) {
-                        delayedWeight += getWeight(link.subtractDelay(delayMillis), node, requiredWeight);
-                    }
-                    List.of(link.reporter(), link.workerIndex())
-                            .forEach(end -> weights.remove(end, getWeight(link, end, requiredWeight)));
-                }
-            }
-            if (node >= 0 && delayedWeight >= requiredWeight) {
-                cover.add(node);
-            }
-        }
-        return cover;
-    }
-
-    /** Only a coordinator suffers from its own link, and it avoids the worker by itself, so that link never suffices. */
-    private static int getWeight(BrokenLink link, int end, int requiredWeight) {
-        if (link.durationMillis() >= PERSISTENCE_MILLIS && (link.reporter() >= 0 || end < 0)) {
-            return requiredWeight;
-        }
-        return link.durationMillis() >= PERSISTENCE_MILLIS / 2 ? Math.ceilDiv(requiredWeight, 2) : 1;
     }
 
     /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. One suffices on a host of {@code suspectedWorkers}, so that no retry moves to a worker whose verdict comes a moment later. */

@@ -97,9 +97,10 @@ public final class SpeedMonitor {
     }
 
     public String describeCause(int degradedWorker) {
-        return cpuDetector.getOutliers().contains(degradedWorker)
-                ? "its process gets little CPU time"
-                : "its host loses packets";
+        if (cpuDetector.getOutliers().contains(degradedWorker)) {
+            return "its process gets little CPU time";
+        }
+        return lossDetector.getOutliers().contains(degradedWorker) ? "its host loses packets" : "it stalls repeatedly";
     }
 
     /** Prefers other hosts than those of {@code outliers}, and then the workers whose tests are oldest. */

@@ -358,7 +358,7 @@ public final class ManagerController {
         ClusterHealth updated =
                 healthAggregator.computeHealth(catalog.workers(), speedMonitor.getDegradedWorkers(), nowMillis);
         if (context.isLeader()) {
-            Set<Integer> degradedWorkers = updated.degradedWorkers();
+            Set<Integer> degradedWorkers = speedMonitor.getDegradedWorkers();
             // A worker learns of its verdict at once.
             for (int workerIndex : new TreeSet<>(
                     Sets.union(testedWorkers, Sets.difference(degradedWorkers, health.degradedWorkers())))) {

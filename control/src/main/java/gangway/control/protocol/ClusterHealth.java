@@ -8,7 +8,7 @@ import java.util.Set;
  * @param unreachableWorkers workers that some other nodes can't reach
  * @param stoppingWorkers workers that finish their queries before a planned exit
  * @param stalledWorkers workers whose disks complete no sync
- * @param degradedWorkers workers whose machines have proved far slower than the others, whatever their load
+ * @param degradedWorkers workers whose machines have proved far slower than the others, whatever their load, or stall repeatedly
  */
 public record ClusterHealth(
         Set<Integer> unreachableWorkers,

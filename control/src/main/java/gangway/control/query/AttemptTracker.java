@@ -8,7 +8,9 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -27,6 +29,14 @@ public final class AttemptTracker {
 
     /** A slow worker must never use up a ticket's attempts. */
     private static final int MAX_DELAYED_ATTEMPT = 4;
+
+    /** The workers that have not reported are asked this often whether they have finished, if they are at most the following count. */
+    private static final long INQUIRY_INTERVAL_TICKS = SilenceDetector.countTicks(Duration.ofSeconds(2));
+
+    private static final int WORKERS_PER_INQUIRY_INTERVAL = 8;
+
+    /** A worker counts as finished a moment before it sends its report. */
+    private static final long REPORT_TIMEOUT_TICKS = SilenceDetector.countTicks(Duration.ofSeconds(1));
 
     /** The progress of an attempt. */
     public enum State {
@@ -50,6 +60,12 @@ public final class AttemptTracker {
     private final Set<Integer> dismissedWorkers = new HashSet<>();
 
     private final Set<Integer> lostWorkers = new HashSet<>();
+
+    /** The tick at which each worker first answered that it had finished the current split. */
+    private final Map<Integer, Long> finishTicksByWorker = new TreeMap<>();
+
+    private long tickCount;
+    private long inquiryTick;
     private int splitIndex = -1;
     private boolean isLastSplit;
     private @Nullable FailureCause failure;
@@ -71,6 +87,7 @@ public final class AttemptTracker {
     public void startSplit(Collection<Integer> workers, boolean isLast) {
         splitIndex++;
         isLastSplit = isLast;
+        finishTicksByWorker.clear();
         pendingWorkers.addAll(workers);
         if (isLast) {
             dismissedWorkers.addAll(Sets.difference(unconfirmedWorkers, pendingWorkers));
@@ -105,6 +122,26 @@ public final class AttemptTracker {
         silenceDetector.recordKeepAlive(workerIndex);
     }
 
+    /**
+     * Returns the workers that the host now asks whether they have finished. A report that is lost on a connection which only the
+     * worker still had open causes no other event here, and the keep-alive timeout of a wide query is a minute.
+     */
+    public List<Integer> pollInquiries() {
+        long intervalTicks = INQUIRY_INTERVAL_TICKS * Math.ceilDiv(pendingWorkers.size(), WORKERS_PER_INQUIRY_INTERVAL);
+        if (isOutcomeKnown() || tickCount - inquiryTick < intervalTicks) {
+            return List.of();
+        }
+        inquiryTick = tickCount;
+        return pendingWorkers.stream().sorted().toList();
+    }
+
+    /** Takes a worker's answer that it has sent, or is about to send, its reports up to {@code finishedSplitIndex}. */
+    public void onWorkerFinished(int workerIndex, int finishedSplitIndex) {
+        if (finishedSplitIndex >= splitIndex) {
+            finishTicksByWorker.putIfAbsent(workerIndex, tickCount);
+        }
+    }
+
     /** {@code messageFormat} has a placeholder for a worker's name. */
     public void onWorkersLost(IntPredicate isLost, String messageFormat) {
         List<Integer> workers = unconfirmedWorkers.stream().filter(isLost::test).toList();
@@ -120,6 +157,13 @@ public final class AttemptTracker {
             confirmationTicks++;
             return;
         }
+        tickCount++;
+        finishTicksByWorker.forEach((workerIndex, finishTick) -> {
+            if (tickCount - finishTick > REPORT_TIMEOUT_TICKS && pendingWorkers.contains(workerIndex)) {
+                fail(new FailureCause.NodeLoss(
+                        "the report of worker \"%s\" was lost".formatted(workerNames.apply(workerIndex)), List.of()));
+            }
+        });
         silenceDetector.advanceTick();
         List<Integer> silentWorkers = silenceDetector.findSilentNodes(unconfirmedWorkers);
         if (!silentWorkers.isEmpty()) {

@@ -10,6 +10,9 @@ package gangway.control.query;
 public final class DiscardBudget {
     private static final int COOLDOWN_PER_DISCARDED_TIME = 4;
 
+    /** One query of an hour, which a degraded worker has delayed, must not slow the detection of real faults for four hours. */
+    private static final long MAX_COOLDOWN_MILLIS = 120_000;
+
     /** A retry may use a worker whose verdict comes a moment later, so a wave covers every attempt for this long. */
     private static final long WAVE_MILLIS = 3_000;
 
@@ -24,8 +27,8 @@ public final class DiscardBudget {
             }
             waveStartMillis = nowMillis;
         }
-        cooldownEndMillis =
-                Math.max(cooldownEndMillis, nowMillis + COOLDOWN_PER_DISCARDED_TIME * (nowMillis - startMillis));
+        long cooldownMillis = Math.min(COOLDOWN_PER_DISCARDED_TIME * (nowMillis - startMillis), MAX_COOLDOWN_MILLIS);
+        cooldownEndMillis = Math.max(cooldownEndMillis, nowMillis + cooldownMillis);
         return true;
     }
 }

@@ -1,13 +1,22 @@
 package gangway.control.query;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a write gives up an attempt that waits for a stalled disk. One serves all its attempts. Not thread-safe. */
 public final class StallPolicy {
-    public static final long CHECK_INTERVAL_MILLIS = 2_000;
+    public static final long CHECK_INTERVAL_MILLIS = 1_000;
 
-    /** A write is repeated once a stall has been avoidable for one of this many parts of the attempt's time. */
+    /** A worker reports its disk once that has completed no sync for this long. */
+    public static final Duration DETECTION_TIME = Duration.ofSeconds(10);
+
+    private static final long DETECTION_CHECK_COUNT = DETECTION_TIME.toMillis() / CHECK_INTERVAL_MILLIS;
+
+    /** The verdicts on several disks that stalled together arrive within this many checks. */
+    private static final int MIN_STALLED_CHECK_COUNT = 1;
+
+    /** A write is repeated once it has waited for one of this many parts of the attempt's time, including the detection. */
     private static final int ATTEMPT_TO_STALL_RATIO = 4;
 
     /** A stalled disk that the running attempt needs, and another attempt would not. */
@@ -46,7 +55,10 @@ public final class StallPolicy {
 
     /** Takes one periodic observation. Returns the cause with which the host fails the attempt, or null if it continues. */
     public @Nullable FailureCause onCheck(@Nullable Stall stall) {
-        if (stall != null && stalledCheckCount * ATTEMPT_TO_STALL_RATIO > checkCount && retries.tryAbandonAttempt()) {
+        if (stall != null
+                && stalledCheckCount >= MIN_STALLED_CHECK_COUNT
+                && (DETECTION_CHECK_COUNT + stalledCheckCount) * ATTEMPT_TO_STALL_RATIO > checkCount
+                && retries.tryAbandonAttempt()) {
             hasReplacedWriters |= stall == Stall.WRITER;
             return new FailureCause.NodeLoss(stall.message, List.of());
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.ManagerMessage.HealthReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -52,8 +53,8 @@ final class HealthAggregatorTest {
         reportLinks(0, 1, 9);
         assertThat(findUnreachableWorkers(0)).isEmpty();
 
-        reportLinks(HealthAggregator.PERSISTENCE_MILLIS, 1, 9);
-        assertThat(findUnreachableWorkers(HealthAggregator.PERSISTENCE_MILLIS)).containsExactly(9);
+        reportLinks(LinkGraph.PERSISTENCE_MILLIS, 1, 9);
+        assertThat(findUnreachableWorkers(LinkGraph.PERSISTENCE_MILLIS)).containsExactly(9);
     }
 
     @Test
@@ -194,6 +195,59 @@ final class HealthAggregatorTest {
         assertThat(findUnreachableWorkers(durationMillis).isEmpty()).isEqualTo(isNextVerdictDelayed);
     }
 
+    @Test
+    void avoidsAWorkerForLongerAfterEachFurtherOutage() {
+        List<Long> avoidedMillis = new ArrayList<>();
+        long nowMillis = 0;
+        for (int outage = 0; outage < 4; outage++) {
+            long returnMillis = runOutage(nowMillis, 5);
+            nowMillis = returnMillis;
+            while (findDegradedWorkers(nowMillis).contains(5)) {
+                nowMillis += 1_000;
+            }
+            avoidedMillis.add(nowMillis - returnMillis);
+            nowMillis += 4_000;
+        }
+        assertThat(avoidedMillis).containsExactly(0L, 10_000L, 20_000L, 40_000L);
+
+        nowMillis += RepeatedOutages.HISTORY_MILLIS;
+        assertThat(findDegradedWorkers(runOutage(nowMillis, 5))).isEmpty();
+    }
+
+    @Test
+    void avoidsAnEighthOfTheWorkersAtMostForTheirOutages() {
+        Integer[] lostWorkers = {0, 1, 2, 3, 4, 5, 6, 7};
+        long nowMillis = runOutage(runOutage(0, lostWorkers) + 4_000, lostWorkers);
+
+        assertThat(findDegradedWorkers(nowMillis)).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
+    void forgetsTheOutagesOfAWorkerThatHasRestarted() {
+        long nowMillis = runOutage(runOutage(0, 5) + 4_000, 5);
+        workers = new ArrayList<>(workers);
+        workers.set(5, new Worker(5, workers.get(5).identity(), 2, true, Worker.Membership.ACTIVE));
+
+        assertThat(findDegradedWorkers(nowMillis)).isEmpty();
+    }
+
+    /** Marks {@code lostWorkers} dead for 6 s, and returns the time of their return. */
+    private long runOutage(long startMillis, Integer... lostWorkers) {
+        List<Worker> duringOutage = new ArrayList<>(workers);
+        for (int index : lostWorkers) {
+            duringOutage.set(
+                    index, new Worker(index, workers.get(index).identity(), 1, false, Worker.Membership.ACTIVE));
+        }
+        for (long nowMillis = startMillis; nowMillis <= startMillis + 6_000; nowMillis += 200) {
+            var _ = aggregator.computeHealth(duringOutage, Set.of(), nowMillis);
+        }
+        return startMillis + 6_000;
+    }
+
+    private Set<Integer> findDegradedWorkers(long nowMillis) {
+        return aggregator.computeHealth(workers, Set.of(), nowMillis).degradedWorkers();
+    }
+
     private static List<Worker> createWorkers(int workerCount, int workersPerHost) {
         return IntStream.range(0, workerCount)
                 .mapToObj(index -> new Worker(
@@ -229,7 +283,7 @@ final class HealthAggregatorTest {
     }
 
     private void reportLastingLinks(int reporter, Integer... peers) {
-        reportLinks(-HealthAggregator.PERSISTENCE_MILLIS / 2, reporter, peers);
+        reportLinks(-LinkGraph.PERSISTENCE_MILLIS / 2, reporter, peers);
         reportLinks(0, reporter, peers);
     }
 

@@ -20,6 +20,14 @@ final class DiscardBudgetTest {
         assertThat(budget.tryDiscard(4_300, 21_000)).isTrue();
     }
 
+    @Test
+    void allowsAnotherWaveWithinMinutesOfDiscardingALongQuery() {
+        assertThat(budget.tryDiscard(0, 3_600_000)).isTrue();
+
+        assertThat(budget.tryDiscard(3_719_000, 3_719_900)).isFalse();
+        assertThat(budget.tryDiscard(3_719_000, 3_720_000)).isTrue();
+    }
+
     /** Each of 20 clients repeats a query of 30 s. A verdict asks to discard all running attempts. */
     @ParameterizedTest
     @ValueSource(ints = {200, 2_000, 10_000, 25_000})

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RetryPolicyTest {
     private static final FailureCause LOSS = new FailureCause.NodeLoss("a worker was lost", List.of());
@@ -32,6 +34,20 @@ final class RetryPolicyTest {
             QueryRequest.createSessionless("team", "user", "", null, "SELECT 1", /* isDetached= */ false),
             () -> true,
             this::getWorker);
+
+    /** The stall began 10 s before its verdict, which comes {@code verdictSeconds} after the attempt's start. */
+    @ParameterizedTest
+    @CsvSource({"11, 12", "40, 41", "100, 120"})
+    void repeatsAWriteOnceItsStallHasLastedAQuarterOfItsTime(int verdictSeconds, int expectedSeconds) {
+        StallPolicy stalls = new StallPolicy(policy);
+        int seconds = 1;
+
+        while (stalls.onCheck(seconds >= verdictSeconds ? StallPolicy.Stall.WRITER : null) == null) {
+            seconds++;
+        }
+
+        assertThat(seconds).isEqualTo(expectedSeconds);
+    }
 
     @Test
     void repeatsAnAttemptOnlyUntilTheClientHasRows() {

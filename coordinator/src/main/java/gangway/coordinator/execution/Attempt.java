@@ -239,6 +239,10 @@ final class Attempt {
         performTransition();
     }
 
+    synchronized void onWorkerFinished(int workerIndex, int splitIndex) {
+        tracker.onWorkerFinished(workerIndex, splitIndex);
+    }
+
     /** A degraded worker delays the attempt. A retry helps only if its plan can avoid that worker. */
     synchronized void onDelayed(int workerIndex) {
         if (isRepeatable()
@@ -272,6 +276,8 @@ final class Attempt {
             }
         }
         tracker.onTick();
+        tracker.pollInquiries()
+                .forEach(workerIndex -> sendToWorker(workerIndex, KeepAlive.createInquiry(grant.grantIndex())));
         if (tracker.getFailure() != null) {
             // Their confirmations can't arrive, so the release fences them without a wait.
             Duration timeout = Comparators.min(tracker.getLinkTimeout(), LinkTracker.MAX_TIMEOUT);

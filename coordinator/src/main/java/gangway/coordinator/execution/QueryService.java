@@ -141,6 +141,11 @@ public final class QueryService implements AutoCloseable {
                 routeToAttempt(grantIndex, attempt -> attempt.onDelayed(keepAlive.workerIndex()));
             }
         });
+        endpoint.onMessage(
+                KeepAlive.Finished.class,
+                (_, finished) -> finished.splitIndexesByGrant()
+                        .forEach((grantIndex, splitIndex) -> routeToAttempt(
+                                grantIndex, attempt -> attempt.onWorkerFinished(finished.workerIndex(), splitIndex))));
 
         endpoint.onConnectionLost(address -> notifyAttempts(attempt -> attempt.onConnectionLost(address)));
     }

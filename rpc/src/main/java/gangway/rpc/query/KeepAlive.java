@@ -1,5 +1,6 @@
 package gangway.rpc.query;
 
+import gangway.rpc.stream.StreamId;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +15,11 @@ public record KeepAlive(
         List<Long> grantIndexes,
         Map<Long, List<Integer>> brokenPeersByGrant,
         List<Long> delayedGrantIndexes) {
+    /** Returns a coordinator's keep-alive, whose only purpose is the answer {@link Finished}. */
+    public static KeepAlive createInquiry(long grantIndex) {
+        return new KeepAlive(StreamId.COORDINATOR, List.of(grantIndex), Map.of(), List.of());
+    }
+
     /**
      * A worker's answer for the grants that it no longer runs.
      *

@@ -79,6 +79,12 @@ final class SimulatedAttempt {
         }
     }
 
+    void onTick() {
+        tracker.onTick();
+        tracker.pollInquiries()
+                .forEach(workerIndex -> sendMessage(workerIndex, new TaskMessage.Inquiry(grant.grantIndex())));
+    }
+
     /** Makes {@code rows} decide the files of this attempt. */
     void modelRows(RowModel rows, @Nullable CopyPass pass) {
         modeledWrite = rows.createWrite(this, model, plan, pass);

@@ -20,6 +20,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.AttemptTracker;
+import gangway.control.query.DiscardBudget;
 import gangway.control.query.FailureCause;
 import gangway.control.query.ReplanPolicy;
 import gangway.control.query.RetryPolicy;
@@ -60,6 +61,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     private final Map<Long, Consumer<ReadResult>> readListenersByRequestId = new HashMap<>();
     private @Nullable SimulatedLayouts layouts;
     private @Nullable CoordinatorController controller;
+    private DiscardBudget discardBudget = new DiscardBudget();
     private long tickCount;
     private long leaderTerm;
     private long leaderChangedAtMillis;
@@ -193,14 +195,33 @@ final class SimulatedCoordinator extends SimulatedNode {
         readListenersByRequestId.clear();
         minVersionsByRequestId.clear();
         suspicionEndMillisByWorker.clear();
+        discardBudget = new DiscardBudget();
     }
 
     @Override
     void onTick() {
         performEffects(getController().onTick(readClockMillis()));
         if (++tickCount % TICKS_PER_ATTEMPT_TICK == 0) {
-            notifyAttempts(AttemptTracker::onTick);
+            List.copyOf(queriesByGrantIndex.keySet())
+                    .forEach(grantIndex -> notifyAttempt(grantIndex, this::advanceAttempt));
+            performEffects(getController().reportLoads(List.of()));
             getLayouts().onTick();
+        }
+    }
+
+    /** In the model, a worker that this coordinator cannot reach gets the verdict <em>unreachable</em> at a random time. */
+    private void advanceAttempt(SimulatedAttempt attempt) {
+        attempt.onTick();
+        for (int workerIndex : attempt.tracker.listUnconfirmedWorkers()) {
+            if (!canReach(simulation.network.getNode(
+                            attempt.catalog.getWorker(workerIndex).getAddress()))
+                    && loop.drawBoolean(0.05)) {
+                attempt.tracker.onLinkBroken(workerIndex, () -> {
+                    boolean isAllowed = discardBudget.tryDiscard(attempt.startMillis, readClockMillis());
+                    simulation.incrementCounter(isAllowed ? Counter.DISCARDED_ATTEMPTS : Counter.REFUSED_DISCARDS);
+                    return isAllowed;
+                });
+            }
         }
     }
 
@@ -209,6 +230,8 @@ final class SimulatedCoordinator extends SimulatedNode {
         switch (message) {
             case TaskMessage.KeepAlive(long grantIndex, int workerIndex) ->
                 notifyAttempt(grantIndex, attempt -> attempt.tracker.onKeepAlive(workerIndex));
+            case TaskMessage.Finished(long grantIndex, int workerIndex) ->
+                notifyAttempt(grantIndex, attempt -> attempt.tracker.onWorkerFinished(workerIndex, Integer.MAX_VALUE));
             case TaskMessage.Report report ->
                 notifyAttempt(report.grantIndex(), attempt -> {
                     if (attempt.tracker.onReport(
@@ -250,7 +273,6 @@ final class SimulatedCoordinator extends SimulatedNode {
                     CoordinatorEffect.ChangesCommitted _,
                     CoordinatorEffect.HealthUpdated _,
                     CoordinatorEffect.LoadsUpdated _,
-                    CoordinatorEffect.PlanReviewDue _,
                     CoordinatorEffect.DrainStarted _,
                     CoordinatorEffect.TicketsErased _,
                     CoordinatorEffect.TicketQueued _ -> {}
@@ -267,6 +289,7 @@ final class SimulatedCoordinator extends SimulatedNode {
                 queriesById.put(adopted.queryId(), new SimulatedQuery(adopted.queryId(), adopted.request(), 0, this));
             }
             case CoordinatorEffect.PlanRequired(long queryId) -> planQuery(queryId);
+            case CoordinatorEffect.PlanReviewDue(long queryId) -> reviewPlan(queryId);
             case CoordinatorEffect.TicketGranted granted -> startAttempt(granted);
             case CoordinatorEffect.QueryEnded ended -> {
                 SimulatedQuery query = queriesById.get(ended.queryId());
@@ -307,6 +330,21 @@ final class SimulatedCoordinator extends SimulatedNode {
             ReplanPolicy.PlanAction action = query.replans.planQueuedTicket(readClockMillis());
             // Planning takes time, so its result may be obsolete when it is reported.
             scheduleTask(loop.drawDuration(100), () -> performPlanAction(queryId, action));
+        }
+    }
+
+    private void reviewPlan(long queryId) {
+        SimulatedQuery query = queriesById.get(queryId);
+        if (query == null || query.model.isWrite()) {
+            return;
+        }
+        try {
+            Demand demand = query.planDemand(query.replans.getConstraints());
+            simulation.incrementCounter(Counter.PLAN_REVIEWS);
+            scheduleTask(
+                    loop.drawDuration(100), () -> performEffects(getController().improvePlan(queryId, demand)));
+        } catch (SqlException _) {
+            // The check at the grant handles a shard without a readable replica.
         }
     }
 

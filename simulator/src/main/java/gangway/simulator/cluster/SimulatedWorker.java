@@ -176,6 +176,12 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                     coordinatorAddresses.put(grantIndex, sender);
                     performEffects(controller.cancelGrant(grantIndex));
                 }
+                case TaskMessage.Inquiry(long grantIndex) -> {
+                    if (controller.isFinished(grantIndex)) {
+                        coordinatorAddresses.put(grantIndex, sender);
+                        sendToCoordinator(grantIndex, new TaskMessage.Finished(grantIndex, workerIndex));
+                    }
+                }
                 default -> performEffects(controller.onMessage((WorkerMessage) message, readClockMillis()));
             }
         }

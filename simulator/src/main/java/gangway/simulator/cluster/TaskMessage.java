@@ -23,6 +23,11 @@ sealed interface TaskMessage {
 
     record KeepAlive(long grantIndex, int workerIndex) implements TaskMessage {}
 
+    record Inquiry(long grantIndex) implements TaskMessage {}
+
+    /** The answer to an {@link Inquiry} for a grant that the worker no longer runs. */
+    record Finished(long grantIndex, int workerIndex) implements TaskMessage {}
+
     /** {@code split} stands for the rows that the worker has produced. */
     record Report(
             long grantIndex,

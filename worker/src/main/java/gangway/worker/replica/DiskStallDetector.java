@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.query.StallPolicy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -12,7 +13,7 @@ import java.util.SequencedSet;
 
 /** Measures for how long segment writes have been in progress without a successful sync. Thread-safe. */
 public final class DiskStallDetector {
-    public static final Duration STALL_THRESHOLD = Duration.ofSeconds(10);
+    public static final Duration STALL_THRESHOLD = StallPolicy.DETECTION_TIME;
 
     interface DiskWrite {
         void run() throws IOException;
