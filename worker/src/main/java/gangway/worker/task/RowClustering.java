@@ -71,8 +71,7 @@ record RowClustering(TableDefinition table, SortBuffers buffers, Runnable checkp
         return table.getDistributionColumnIndexes().contains(columnIndex)
                 || Iterables.any(
                         table.listEnforcedKeys(),
-                        key -> key.columnIds()
-                                .contains(table.columns().get(columnIndex).id()))
+                        key -> Iterables.any(key.columnIds(), id -> table.getColumnIndex(id) == columnIndex))
                 || table.clusterKeys().stream()
                         .anyMatch(key ->
                                 key.truncationUnit() == null && table.getColumnIndex(key.columnId()) == columnIndex);
