@@ -14,10 +14,10 @@ The group is fixed, and `gangway recover --managers` forms a new one from one lo
 
 ## Fix
 
-Not a bug. [The manual](../../docs/operations/manager-recovery.md#changing-the-group) promises no loss only if a majority was
+Not a bug. The manual promised no loss only if a majority was
 compared. That holds: a confirmed commit is in a majority of the logs, so the latest log of any majority has it, which is
-Raft's rule for elections. The command changes nothing without `--accept-data-loss`. Changing the group while it runs would
-be a new feature.
+Raft's rule for elections. The command changes nothing without `--accept-data-loss`. The group can now also
+[change while it runs](../manager-changes.md).
 
 ## Test
 

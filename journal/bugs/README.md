@@ -175,7 +175,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [KC2: Concurrent DISTINCTs of long strings exhausted a heap](KC2-distinct-of-long-strings.md)
 - [KC3: A call on one huge value could not be canceled](KC3-call-without-checkpoint.md)
 - [KC4: A released grant in a long call delays every team on its worker (open)](KC4-fence-waits-for-long-call.md)
-- [KC5: a manager that restarts while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
+- [KC5: a manager that crashes while one of three is down stays passive](KC5-restart-while-one-manager-is-down.md)
 - [KC7: Messages in transport queues counted against no team](KC7-uncounted-transport-queues.md)
 - [KC9: Calls without checkpoints could stall another team](KC9-long-calls-hold-all-carriers.md)
 - [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)

@@ -13,10 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code gangway recover}. */
-@Command(
-        name = "recover",
-        description =
-                "Forms a new manager group from one stopped manager, when most are lost or their addresses change.")
+@Command(name = "recover", description = "Forms a new manager group from one stopped manager, when most are lost.")
 @SuppressWarnings("NullAway.Init") // picocli assigns the options.
 final class RecoverCommand implements Callable<Integer> {
     private static final String CONSEQUENCES = """

@@ -71,8 +71,9 @@ public final class CoordinatorNode implements AutoCloseable {
                 config, endpoint, credentials, cacheOptions, historyRetention.isPositive(), providers);
         resources.register(stack::close);
         QueryService queries = stack.queries();
-        resources.register(
-                RegistrationMonitor.start(config, queries.getControlPlane().getRegistration()));
+        resources.register(RegistrationMonitor.start(
+                queries.getControlPlane()::getManagerAddresses,
+                queries.getControlPlane().getRegistration()));
         Compactor compactor = new Compactor(config.name(), queries.getControlPlane(), queries::submitQuery);
         resources.register(compactor::close);
         queries.getTimer().schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);

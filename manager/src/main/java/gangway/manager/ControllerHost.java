@@ -1,6 +1,7 @@
 package gangway.manager;
 
 import gangway.columnar.ClusterVersion;
+import gangway.control.catalog.Worker;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
@@ -8,6 +9,7 @@ import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.RecoveryPins;
 import gangway.control.state.UnsupportedLogException;
+import gangway.manager.raft.HardState;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.ReplicationProgress;
@@ -38,14 +40,14 @@ final class ControllerHost implements RaftHost {
     private final DeferredSender replySender;
     private final PeerNetwork peers;
     private final LongSupplier clock;
-    private final int self;
+    private volatile int self = HardState.NO_MEMBER;
 
     /** The term that this manager leads, until the controller has the state and is told; otherwise 0. */
     private long unreportedTerm;
 
     private long compactedStateIndex;
 
-    ControllerHost(String name, int self, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
+    ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
         Executor backgroundExecutor = createExecutor("background", 1);
         manifestSender = new DeferredSender(endpoint, backgroundExecutor);
         replySender = new DeferredSender(endpoint, createExecutor("reply-sender", 2));
@@ -53,12 +55,12 @@ final class ControllerHost implements RaftHost {
                 new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, backgroundExecutor);
         controller.setRecoveryPins(RecoveryPins.ALL);
         controller.setCaughtUp(false);
+        controller.foundAtNewestVersion();
         recoveryHorizon = new RecoveryHorizon(controller);
         applier = new LogApplier(controller);
         orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
         this.peers = peers;
         this.clock = clock;
-        this.self = self;
     }
 
     void onMessage(NodeAddress sender, ManagerMessage message) {
@@ -86,6 +88,17 @@ final class ControllerHost implements RaftHost {
     /** Returns a worker's proof that the log lacks committed entries, or null. */
     LogRecord.@Nullable ReportLostHistory findLoss() {
         return controller.getState().getHistory().getLoss();
+    }
+
+    long getClusterId() {
+        return controller.getState().getClusterId();
+    }
+
+    List<NodeAddress> listDeadWorkerAddresses() {
+        return controller.getState().getCatalog().workers().stream()
+                .filter(worker -> !worker.isAlive() && worker.membership() != Worker.Membership.DROPPED)
+                .map(worker -> NodeAddress.parse(worker.getAddress()))
+                .toList();
     }
 
     List<NodeAddress> listCoordinatorAddresses() {
@@ -164,8 +177,18 @@ final class ControllerHost implements RaftHost {
     }
 
     @Override
-    public void sendPacket(int member, RaftPacket packet) {
-        peers.sendPacket(member, packet);
+    public void sendPacket(String address, RaftPacket packet) {
+        peers.sendPacket(address, packet);
+    }
+
+    @Override
+    public void setMemberId(int memberId) {
+        self = memberId;
+    }
+
+    @Override
+    public void onRemoved() {
+        throw new StartupException("this manager was removed by DROP NODE; delete its data directory");
     }
 
     @Override

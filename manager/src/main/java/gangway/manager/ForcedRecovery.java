@@ -85,7 +85,11 @@ public final class ForcedRecovery {
             throw new StartupException("--data-directory " + directory + " has no usable manager log");
         }
         Integer self = contents.self();
-        StoredState prefix = self == null ? contents.state() : RecoverableLog.findPrefix(contents.state(), self);
+        StoredState prefix = self == null
+                ? contents.state()
+                : RecoverableLog.findPrefix(
+                        contents.state(),
+                        contents.findMembership().findId(contents.members().get(self)));
         savedLog = prefix == null ? files.readRecoveryLog() : null;
         recoverableLog = prefix == null ? savedLog : prefix;
         selectedLog = usesWholeLog || recoverableLog == null ? contents.state() : recoverableLog;
@@ -118,7 +122,9 @@ public final class ForcedRecovery {
         boolean isProperPrefix =
                 log.snapshot().position().equals(contents.state().snapshot().position())
                         && entryIndex < findLastPayload(contents.state());
-        return entryIndex < 0 || isProperPrefix || contents.members().size() == 1
+        return entryIndex < 0
+                        || isProperPrefix
+                        || contents.findMembership().listVoters().size() == 1
                 ? null
                 : new StoredState(log.hardState(), log.snapshot(), log.entries().subList(0, entryIndex));
     }
@@ -168,7 +174,9 @@ public final class ForcedRecovery {
     }
 
     public List<NodeAddress> listStoredManagers() {
-        return contents.members().stream().map(NodeAddress::parse).toList();
+        return contents.findMembership().listVoters().stream()
+                .map(NodeAddress::parse)
+                .toList();
     }
 
     /** Describes where the log ends, so that the operator can choose the most recent directory. */

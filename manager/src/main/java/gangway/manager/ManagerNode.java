@@ -22,6 +22,8 @@ import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.managers.ManagerChange;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import gangway.transport.Transport;
@@ -30,8 +32,13 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +57,8 @@ public final class ManagerNode implements AutoCloseable {
     private static final Duration REPLAY_TICK_INTERVAL = Duration.ofMillis(1);
 
     private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration STOP_STEP_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** The time for {@link ClusterStop} to reach the coordinators before this process ends. */
     private static final Duration STOP_NOTICE_PERIOD = Duration.ofSeconds(1);
@@ -63,6 +72,7 @@ public final class ManagerNode implements AutoCloseable {
     private final ManagerGroup group;
     private final RpcEndpoint endpoint;
     private final PeerNetwork peers;
+    private final MembershipService membership;
     private final ClusterVersionFile versionFile;
     private @Nullable ManagerReplica openReplica;
     private @Nullable Status loggedStatus;
@@ -79,12 +89,17 @@ public final class ManagerNode implements AutoCloseable {
         group = ManagerGroup.fromConfig(config);
         endpoint = RpcEndpoint.bind(config);
         peers = new PeerNetwork(endpoint, group);
+        membership = new MembershipService(endpoint);
         peers.onPacket(this::handlePacket);
-        peers.onConnectionLost(member -> handleEvent(replica -> replica.raft().onConnectionLost(member)));
+        endpoint.onRequest(ManagerChange.class, (_, change) -> changeManager(change));
+        LinkMonitor.answerProbes(endpoint);
         endpoint.onMessage(ManagerMessage.class, this::handleMessage);
         endpoint.onBlockingRequest(ErasureProgress.Request.class, (_, _) -> readErasureProgress());
-        endpoint.onConnectionLost(
-                peer -> handleEvent(replica -> replica.controller().onConnectionLost(peer)));
+        endpoint.onConnectionLost(peer -> handleEvent(replica -> {
+            replica.raft().onConnectionLost(peer.toString());
+            replica.controller().onConnectionLost(peer);
+            membership.onConnectionLost(peer);
+        }));
     }
 
     public static ManagerNode start(NodeConfig config) throws IOException {
@@ -100,8 +115,7 @@ public final class ManagerNode implements AutoCloseable {
 
     private synchronized void ensureReplicaOpen() throws IOException {
         if (openReplica == null) {
-            ControllerHost controller =
-                    new ControllerHost(config.name(), group.self(), endpoint, peers, this::getTimeMillis);
+            ControllerHost controller = new ControllerHost(config.name(), endpoint, peers, this::getTimeMillis);
             openReplica = ManagerReplica.open(config.dataDirectory(), group, controller, getTimeMillis());
         }
     }
@@ -126,8 +140,23 @@ public final class ManagerNode implements AutoCloseable {
             largeCommitSender = null;
             applyToReplica(replica -> replica.raft().resumeTransfers());
         }
-        applyToReplica(replica -> replica.controller().onMessage(sender, message));
+        applyToReplica(replica -> {
+            membership.onMessage(sender, message, replica.controller().getClusterId());
+            replica.controller().onMessage(sender, message);
+        });
         scheduleStep();
+    }
+
+    private CompletableFuture<ManagerChange.Reply> changeManager(ManagerChange change) {
+        return callReplica(replica -> MembershipService.changeManager(replica, change, getTimeMillis()))
+                .orElse(CompletableFuture.completedFuture(new ManagerChange.Reply(false)));
+    }
+
+    /** Returns nothing while the replica is closed. */
+    private <T> Optional<T> callReplica(Function<ManagerReplica, T> call) {
+        AtomicReference<@Nullable T> result = new AtomicReference<>();
+        handleEvent(replica -> result.set(call.apply(replica)));
+        return Optional.ofNullable(result.get());
     }
 
     private ErasureProgress readErasureProgress() throws IOException {
@@ -151,7 +180,7 @@ public final class ManagerNode implements AutoCloseable {
     }
 
     /** A follower has no other urgent work, so it writes on this thread and saves a wake-up. */
-    private void handlePacket(RaftPacket packet, int sender) {
+    private void handlePacket(RaftPacket packet, String sender) {
         List<Runnable> followerWrites = new ArrayList<>();
         handleEvent(replica -> {
             replica.raft().onPacket(sender, packet, getTimeMillis());
@@ -261,11 +290,15 @@ public final class ManagerNode implements AutoCloseable {
                 replica.raft().setPriority(connectivity.computePriority(getTimeMillis()));
                 replica.raft().onTick(getTimeMillis());
                 Status status = replica.raft().getStatus();
+                boolean isCaughtUp = status == Status.FOLLOWING || status == Status.LEADING;
                 replica.controller()
                         .onTick(
                                 replica.raft().getReplicationProgress(),
-                                status == Status.FOLLOWING || status == Status.LEADING);
-                logStatus(status);
+                                isCaughtUp && replica.raft().getMembership().isVoter(group.self()));
+                if (isCaughtUp) {
+                    membership.announceManagers(replica, getTimeMillis());
+                }
+                logStatus(status, replica.raft().getMembership().listVoters());
             });
             versionFile.activateVersion(getClusterVersion());
             String stopReason = closeIfHistoryIsLost();
@@ -294,8 +327,7 @@ public final class ManagerNode implements AutoCloseable {
                 .listCoordinatorAddresses()
                 .forEach(address -> endpoint.send(address, new ClusterStop(reason)));
         closeReplica();
-        try (RaftFiles files =
-                new RaftFiles(config.dataDirectory(), ManagerGroup.formatMembers(group.addresses()), group.self())) {
+        try (RaftFiles files = new RaftFiles(config.dataDirectory(), List.of())) {
             files.markDamaged();
         } catch (IOException exception) {
             LOG.warn("Cannot mark the Raft log as damaged: {}", exception.toString());
@@ -311,13 +343,18 @@ public final class ManagerNode implements AutoCloseable {
         return openReplica != null && openReplica.raft().hasUnappliedEntries();
     }
 
-    private void logStatus(Status status) {
+    private void logStatus(Status status, List<String> voters) {
         if (status == loggedStatus) {
             return;
         }
         loggedStatus = status;
         switch (status) {
-            case AWAITING_MEMBERS -> LOG.info("Waiting for a majority of the other managers in {}", group.addresses());
+            case NOT_MEMBER ->
+                LOG.info(
+                        "Waiting for ALTER CLUSTER ADD MANAGER '{}', because the managers are {}",
+                        group.self(),
+                        voters);
+            case AWAITING_MEMBERS -> LOG.info("Waiting for a majority of the other managers in {}", voters);
             case QUORUM_LOST ->
                 LOG.warn(
                         "Most managers have an empty or damaged data directory; if this persists, see \"gangway recover --help\"");
@@ -332,8 +369,31 @@ public final class ManagerNode implements AutoCloseable {
         return (System.nanoTime() - startNanos) / 1_000_000;
     }
 
+    /** Spares the others an election timeout, and tells one of them where this log ends. Either may fail, as if this were a crash. */
+    private void prepareStop() {
+        long deadlineMillis = getTimeMillis() + STOP_STEP_TIMEOUT.toMillis();
+        while (callReplica(replica -> replica.raft().handOver(getTimeMillis())).orElse(false)
+                && getTimeMillis() < deadlineMillis) {
+            Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL_INTERVAL);
+        }
+        callReplica(replica -> replica.raft().stop(getTimeMillis()))
+                .ifPresent(lastReceivers -> lastReceivers
+                        .thenCompose(addresses -> CompletableFuture.allOf(
+                                addresses.stream().map(this::flushConnection).toArray(CompletableFuture<?>[]::new)))
+                        .orTimeout(STOP_STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> null)
+                        .join());
+    }
+
+    /** The reply shows that the peer has read all earlier messages. */
+    private CompletableFuture<?> flushConnection(String address) {
+        return endpoint.request(
+                NodeAddress.parse(address), new LinkMonitor.Probe(), LinkMonitor.Probe.class, STOP_STEP_TIMEOUT);
+    }
+
     @Override
     public void close() {
+        prepareStop();
         isClosed = true;
         Uninterruptibles.joinUninterruptibly(timerThread);
         endpoint.close();

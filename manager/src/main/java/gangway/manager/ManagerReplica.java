@@ -1,7 +1,11 @@
 package gangway.manager;
 
+import com.google.common.collect.ImmutableSet;
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.Membership;
 import gangway.manager.raft.RaftReplica;
 import gangway.manager.raft.ReplicaConfig;
+import gangway.manager.raft.StoredState;
 import gangway.manager.store.RaftFiles;
 import gangway.node.options.StartupException;
 import java.io.Closeable;
@@ -27,20 +31,31 @@ record ManagerReplica(
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
             throws IOException {
         ForcedRecovery.requireNoUnfinishedRecovery(directory);
-        List<String> members = ManagerGroup.formatMembers(group.addresses());
-        RaftFiles files = new RaftFiles(directory, members, group.self());
+        RaftFiles files = new RaftFiles(directory, List.of());
         RaftFiles.Contents contents = files.readContents();
-        if (!contents.members().isEmpty() && !contents.members().equals(members)) {
+        StoredState state = contents.state();
+        List<String> founders =
+                state.getLastPosition().index() == 0 || contents.members().isEmpty()
+                        ? group.seeds()
+                        : contents.members();
+        Membership membership = state.findMembership(founders);
+        if (membership.findId(group.self()) == HardState.NO_MEMBER
+                && !state.hardState().diskStatus().isIncomplete()) {
             throw new StartupException(
-                    "--managers is %s, but %s belongs to the group %s; \"gangway recover\" changes a group's addresses"
-                            .formatted(members, directory, contents.members()));
+                    "this manager's address is %s, but %s belongs to the group %s; add it with an empty directory"
+                            .formatted(group.self(), directory, membership.listAddresses()));
         }
-        ReplicaConfig config =
-                new ReplicaConfig(members.size(), group.self(), MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
+        List<String> members = ImmutableSet.<String>builder()
+                .addAll(membership.listAddresses())
+                .add(group.self())
+                .build()
+                .asList();
+        files.setMembers(members, members.indexOf(group.self()));
+        ReplicaConfig config = new ReplicaConfig(
+                group.self(), founders, group.seeds(), MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
         ExecutorService executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("snapshot").daemon().factory());
-        RaftReplica raft =
-                new RaftReplica(config, contents.state(), files, executor, controller, new Random(), nowMillis);
+        RaftReplica raft = new RaftReplica(config, state, files, executor, controller, new Random(), nowMillis);
         return new ManagerReplica(raft, controller, files, executor, new LogWriter());
     }
 

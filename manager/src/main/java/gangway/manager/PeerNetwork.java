@@ -1,52 +1,49 @@
 package gangway.manager;
 
+import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
 import gangway.rpc.BulkMessage;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries Raft messages between managers that agree on the group's addresses, and so on its quorum. */
+/** Carries Raft messages between managers. */
 final class PeerNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
-    private record Envelope(int groupHash, RaftPacket packet) implements BulkMessage {}
+    private record Envelope(RaftPacket packet) implements BulkMessage {}
 
     private final RpcEndpoint endpoint;
     private final ManagerGroup group;
-    private final int groupHash;
+    private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final Set<NodeAddress> reportedSenders = ConcurrentHashMap.newKeySet();
 
     PeerNetwork(RpcEndpoint endpoint, ManagerGroup group) {
         this.endpoint = endpoint;
         this.group = group;
-        groupHash = ManagerGroup.formatMembers(group.addresses()).hashCode();
     }
 
-    void sendPacket(int member, RaftPacket packet) {
-        endpoint.send(group.addresses().get(member), new Envelope(groupHash, packet));
+    void sendPacket(String address, RaftPacket packet) {
+        endpoint.send(parsedAddresses.computeIfAbsent(address, NodeAddress::parse), new Envelope(packet));
     }
 
-    void onPacket(ObjIntConsumer<RaftPacket> handler) {
+    void onPacket(BiConsumer<RaftPacket, String> handler) {
         endpoint.onMessage(Envelope.class, (sender, envelope) -> {
-            if (envelope.groupHash() == groupHash) {
-                handler.accept(envelope.packet(), group.addresses().indexOf(sender));
-            } else if (reportedSenders.add(sender)) {
-                LOG.error("Ignoring manager {}, because its --managers is not {}", sender, group.addresses());
+            if (envelope.packet().message() instanceof PeerMessage.ProbeReply reply
+                    && reply.lastPosition().index() == 0
+                    && !reply.membership().listAddresses().equals(group.seeds())
+                    && reportedSenders.add(sender)) {
+                LOG.warn(
+                        "Manager {} has no log, and cannot found a group with this one, because its --managers is not {}",
+                        sender,
+                        group.seeds());
             }
-        });
-    }
-
-    void onConnectionLost(IntConsumer listener) {
-        endpoint.onConnectionLost(peer -> {
-            if (group.addresses().contains(peer)) {
-                listener.accept(group.addresses().indexOf(peer));
-            }
+            handler.accept(envelope.packet(), sender.toString());
         });
     }
 }

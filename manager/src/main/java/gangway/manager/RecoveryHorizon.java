@@ -41,6 +41,10 @@ final class RecoveryHorizon {
 
     /** Returns the current pins, and has the controller log any change of the absent managers. */
     RecoveryPins updatePins(ReplicationProgress progress, long nowMillis) {
+        Set<Integer> members = progress.acknowledgedIndexes().keySet();
+        if (members.isEmpty()) {
+            return RecoveryPins.ALL;
+        }
         long stateIndex = controller.getState().getStateIndex();
         Map<Integer, AbsentManager> absentManagers = controller.getState().getAbsentManagers();
         if (samplesByTime.isEmpty() || nowMillis - samplesByTime.lastKey() >= SAMPLE_INTERVAL_MILLIS) {
@@ -51,8 +55,13 @@ final class RecoveryHorizon {
             samplesByTime.headMap(overdueMillis).clear();
         }
         Map<Integer, AbsentManager> nextManagers = new TreeMap<>(absentManagers);
-        for (int member = 0; member < progress.acknowledgedIndexes().size(); member++) {
-            long acknowledgedIndex = progress.acknowledgedIndexes().get(member);
+        // No recovery starts from the log of a removed manager.
+        nextManagers.keySet().retainAll(members);
+        recoveryIndexesByMember.keySet().retainAll(members);
+        for (Map.Entry<Integer, Long> acknowledgment :
+                progress.acknowledgedIndexes().entrySet()) {
+            int member = acknowledgment.getKey();
+            long acknowledgedIndex = acknowledgment.getValue();
             recoveryIndexesByMember.merge(member, findRecoveryIndex(member, acknowledgedIndex), Math::max);
             boolean isBehind =
                     acknowledgedIndex < samplesByTime.firstEntry().getValue().logIndex();

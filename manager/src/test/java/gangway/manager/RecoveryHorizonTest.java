@@ -2,7 +2,8 @@ package gangway.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Maps;
 import gangway.control.manager.ManagerController;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.RecoveryPins;
@@ -222,7 +223,12 @@ final class RecoveryHorizonTest {
                 }
             }
             RecoveryPins pins = horizon.updatePins(
-                    new ReplicationProgress(getLastLogIndex(), Longs.asList(acknowledgedIndexes)), nowMillis);
+                    new ReplicationProgress(
+                            getLastLogIndex(),
+                            Maps.toMap(
+                                    ContiguousSet.closedOpen(0, acknowledgedIndexes.length),
+                                    member -> acknowledgedIndexes[member])),
+                    nowMillis);
             pinnedLogIndexes.removeIf(
                     index -> !pins.isPinned(getStateIndex(Math.max(0, index - 1)), getStateIndex(index + 1)));
             leader.onTick(nowMillis);

@@ -1,9 +1,12 @@
 package gangway.node;
 
+import gangway.transport.NodeAddress;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,15 +17,18 @@ public final class RegistrationMonitor implements Closeable {
 
     private final Thread thread;
 
-    RegistrationMonitor(NodeConfig config, Future<?> registration, Duration interval, Consumer<String> onWarning) {
-        String warning = ("Not yet registered with the managers %s. Check --managers, that a majority of them are"
-                        + " running and reachable, and that all nodes have the same --credentials.")
-                .formatted(config.managers());
+    RegistrationMonitor(
+            Supplier<List<NodeAddress>> managers,
+            Future<?> registration,
+            Duration interval,
+            Consumer<String> onWarning) {
+        String warning = "Not yet registered with the managers %s. Check --managers, that a majority of them are"
+                + " running and reachable, and that all nodes have the same --credentials.";
         thread = Thread.startVirtualThread(() -> {
             try {
                 Thread.sleep(interval);
                 while (!registration.isDone()) {
-                    onWarning.accept(warning);
+                    onWarning.accept(warning.formatted(managers.get()));
                     Thread.sleep(interval);
                 }
             } catch (InterruptedException _) {
@@ -31,8 +37,8 @@ public final class RegistrationMonitor implements Closeable {
         });
     }
 
-    public static RegistrationMonitor start(NodeConfig config, Future<?> registration) {
-        return new RegistrationMonitor(config, registration, WARNING_INTERVAL, LOG::warn);
+    public static RegistrationMonitor start(Supplier<List<NodeAddress>> managers, Future<?> registration) {
+        return new RegistrationMonitor(managers, registration, WARNING_INTERVAL, LOG::warn);
     }
 
     @Override

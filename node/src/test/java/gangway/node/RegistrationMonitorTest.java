@@ -16,8 +16,8 @@ class RegistrationMonitorTest {
         NodeConfig config =
                 NodeConfig.createLocal("worker-0", Path.of("data"), List.of(NodeAddress.parse("m1:5435")), 0);
         CompletableFuture<String> warning = new CompletableFuture<>();
-        try (var _ =
-                new RegistrationMonitor(config, new CompletableFuture<>(), Duration.ofMillis(1), warning::complete)) {
+        try (var _ = new RegistrationMonitor(
+                config::managers, new CompletableFuture<>(), Duration.ofMillis(1), warning::complete)) {
             assertThat(warning.get(1, TimeUnit.MINUTES)).contains("m1:5435", "--managers", "--credentials");
         }
     }

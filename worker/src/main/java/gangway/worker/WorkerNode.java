@@ -14,6 +14,7 @@ import gangway.node.RegistrationMonitor;
 import gangway.node.spool.SpoolSpace;
 import gangway.objectstore.ObjectStores;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.managers.ManagerDirectory;
 import gangway.rpc.query.LinkMonitor;
 import gangway.storage.SegmentStore;
 import gangway.transport.NodeAddress;
@@ -78,6 +79,7 @@ public final class WorkerNode implements AutoCloseable {
         threads = new ThreadAccounting(
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);
+        ManagerDirectory managers = new ManagerDirectory(config, endpoint, membership.getClusterId());
         transfer = new SegmentTransfer(
                 endpoint,
                 store,
@@ -99,9 +101,10 @@ public final class WorkerNode implements AutoCloseable {
         WorkerController controller = new WorkerController(
                 identity,
                 membership.getClusterId(),
-                config.managers().stream().map(NodeAddress::toString).toList(),
+                managers.formatAddresses(),
                 positionFile.readPosition(membership.getClusterId()),
                 store::getMaxWriteId);
+        managers.addListener(controller::setManagerAddresses);
         ClusterVersionFile versionFile = new ClusterVersionFile(directory);
         storePosition = () -> {
             versionFile.activateVersion(controller.getClusterVersion());
@@ -123,8 +126,8 @@ public final class WorkerNode implements AutoCloseable {
                 new ObjectStores(config.profileSettings().get()),
                 options.resultCacheBytes());
         CompletableFuture<Integer> registration = new CompletableFuture<>();
-        registrationMonitor = RegistrationMonitor.start(config, registration);
-        LinkMonitor links = new LinkMonitor(endpoint, config.managers());
+        registrationMonitor = RegistrationMonitor.start(managers::getAddresses, registration);
+        LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses);
         queries = new QueryRegistry(
                 endpoint,
                 links,
@@ -154,7 +157,7 @@ public final class WorkerNode implements AutoCloseable {
         reportSpaceShortage = () -> {
             var shortages = transfer.getLimit().listShortages();
             if (!shortages.isEmpty()) {
-                config.managers()
+                managers.getAddresses()
                         .forEach(manager -> endpoint.send(
                                 manager,
                                 new ManagerMessage.SpaceShortage(

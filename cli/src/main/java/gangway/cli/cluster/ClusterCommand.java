@@ -3,6 +3,7 @@ package gangway.cli.cluster;
 import gangway.columnar.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,7 +67,7 @@ public final class ClusterCommand {
     @Command(
             name = "upgrade",
             description = "Restarts the nodes in turn with this installation, while the cluster serves.")
-    void upgradeCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
+    void upgradeCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException, SQLException {
         int version = new RollingUpgrade(directory.path, System.out::println).restartNodes();
         System.out.printf("All nodes run this installation, at cluster version %s.%n", version);
         if (version < ClusterVersion.SUPPORTED.newest()) {

@@ -27,6 +27,13 @@ record ClusterQueries(List<LocalNode> coordinators) {
         return queryRows(sql).stream().collect(Collectors.toMap(List::getFirst, List::getLast, (first, _) -> first));
     }
 
+    void executeStatement(String sql) throws SQLException {
+        try (Connection connection = openConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
     private List<List<String>> queryRows(String sql) throws SQLException {
         try (Connection connection = openConnection();
                 Statement statement = connection.createStatement();

@@ -2,7 +2,6 @@ package gangway.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import gangway.manager.ManagerGroup;
 import gangway.node.options.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,10 @@ public record ClusterSettings(
 
     public ClusterSettings {
         requirePositive("--managers", managerCount);
-        ManagerGroup.checkSize(managerCount);
+        if (managerCount % 2 == 0 && managerCount != 2) {
+            // It would tolerate no more failures than one manager fewer.
+            throw new StartupException("--managers must give 2 or an odd number of managers, got " + managerCount);
+        }
         requirePositive("--coordinators", coordinatorCount);
         requirePositive("--workers", workerCount);
         requirePositive("--base-port", basePort);

@@ -67,6 +67,7 @@ public final class LocalCluster {
                 cluster = launchNodes(cluster, cluster.nodes(), jvmOptions, probe);
             }
             probe.awaitQueries(cluster);
+            probe.awaitManagers(cluster);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException exception) {
             probe.listProcesses().forEach(ProcessHandle::destroyForcibly);
@@ -80,10 +81,11 @@ public final class LocalCluster {
                 .findNode(name);
     }
 
-    /** Starts those of {@code nodes} that are not running, and returns when all nodes and replicas have caught up. */
-    void startAndAwaitRedundancy(List<LocalNode> nodes) throws IOException, InterruptedException {
+    /** Starts those of {@code nodes} that are not running, and returns when {@code members} and all replicas have caught up. */
+    void startAndAwaitRedundancy(List<LocalNode> nodes, List<LocalNode> members)
+            throws IOException, InterruptedException {
         ReadinessProbe probe = new ReadinessProbe();
-        probe.awaitRedundancy(launchStoredNodes(nodes, probe), nodes.getLast());
+        probe.awaitRedundancy(launchStoredNodes(nodes, probe), members, nodes.getLast());
     }
 
     private ClusterFile launchStoredNodes(List<LocalNode> nodes, ReadinessProbe probe)

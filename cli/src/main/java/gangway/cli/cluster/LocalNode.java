@@ -28,6 +28,11 @@ public record LocalNode(
                 .filter(process -> process.info().commandLine().orElse("").contains(marker));
     }
 
+    /** Returns the address at which other nodes reach this one. */
+    public String formatAddress() {
+        return host + ":" + port;
+    }
+
     public String formatJdbcUrl() {
         return "jdbc:postgresql://%s:%s/gangway".formatted(host, sqlPort);
     }

@@ -142,7 +142,7 @@ final class NodeCommandLine {
 
     private void addNodeOptions() {
         String managers = cluster.listNodes(NodeRole.MANAGER).stream()
-                .map(manager -> manager.host() + ":" + manager.port())
+                .map(LocalNode::formatAddress)
                 .collect(joining(","));
         addWords("--name", node.name(), "--data-directory", node.dataDirectory(), "--log-file", node.logFile());
         addWords("--managers", managers, "--port", node.port());

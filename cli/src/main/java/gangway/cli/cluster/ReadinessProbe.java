@@ -75,6 +75,17 @@ final class ReadinessProbe {
         }
     }
 
+    /** Adds the managers that are no members yet. */
+    void awaitManagers(ClusterFile cluster) throws IOException, InterruptedException {
+        ClusterQueries queries = new ClusterQueries(cluster);
+        for (LocalNode manager : cluster.listNodes(NodeRole.MANAGER)) {
+            awaitSuccess(
+                    manager,
+                    () -> queries.executeStatement(
+                            "ALTER CLUSTER ADD MANAGER '%s'".formatted(manager.formatAddress())));
+        }
+    }
+
     void awaitDeath(ClusterQueries queries, List<LocalNode> nodes) throws IOException, InterruptedException {
         for (LocalNode node : nodes) {
             awaitSuccess(node, () -> {
@@ -85,12 +96,13 @@ final class ReadinessProbe {
         }
     }
 
-    /** Waits until the cluster tolerates the stop of another node. The messages of a failure name {@code lastNode}. */
-    void awaitRedundancy(ClusterFile cluster, LocalNode lastNode) throws IOException, InterruptedException {
+    /** Waits until {@code nodes} have caught up, so that another may stop. The messages of a failure name {@code lastNode}. */
+    void awaitRedundancy(ClusterFile cluster, List<LocalNode> nodes, LocalNode lastNode)
+            throws IOException, InterruptedException {
         ClusterQueries queries = new ClusterQueries(
                 lastNode.role() == NodeRole.COORDINATOR ? List.of(lastNode) : cluster.listNodes(NodeRole.COORDINATOR));
         awaitSuccess(lastNode, () -> {
-            Set<String> unreadyNames = new TreeSet<>(Lists.transform(cluster.nodes(), LocalNode::name));
+            Set<String> unreadyNames = new TreeSet<>(Lists.transform(nodes, LocalNode::name));
             unreadyNames.removeAll(Set.copyOf(
                     queries.queryColumn("SELECT name FROM gangway.nodes WHERE state NOT IN ('dead', 'joining')")));
             unreadyNames.addAll(

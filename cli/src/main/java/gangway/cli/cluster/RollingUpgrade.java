@@ -35,23 +35,23 @@ final class RollingUpgrade {
     }
 
     /** Returns the active cluster version. */
-    int restartNodes() throws IOException, InterruptedException {
-        ClusterFile nodes = ClusterFile.read(directory);
-        ClusterQueries queries = new ClusterQueries(nodes);
+    int restartNodes() throws IOException, InterruptedException, SQLException {
+        ClusterQueries queries = new ClusterQueries(ClusterFile.read(directory));
         int version = readClusterVersion(queries);
         if (!ClusterVersion.SUPPORTED.contains(version)) {
             throw new StartupException(ClusterVersion.SUPPORTED.describeRefusal("the cluster", version));
         }
-        cluster.startAndAwaitRedundancy(nodes.nodes());
+        ClusterFile nodes = omitDroppedManagers(ClusterFile.read(directory), queries);
+        cluster.startAndAwaitRedundancy(nodes.nodes(), nodes.nodes());
         for (List<LocalNode> group : planRestarts(nodes, queries)) {
             Stopwatch stopwatch = Stopwatch.createStarted();
             ClusterFile current = ClusterFile.read(directory);
             LocalCluster.stopNodes(Lists.transform(group, node -> current.findNode(node.name())), STOP_TIMEOUT);
-            if (isStopVisible(current, group.getFirst().role())) {
+            if (isStopVisible(nodes, group.getFirst().role())) {
                 // Otherwise the state of the previous process could pass for that of the next.
                 new ReadinessProbe().awaitDeath(queries, group);
             }
-            cluster.startAndAwaitRedundancy(group);
+            cluster.startAndAwaitRedundancy(group, nodes.nodes());
             progressSink.accept("Restarted %s in %s s."
                     .formatted(
                             String.join(", ", Lists.transform(group, LocalNode::name)),
@@ -64,6 +64,16 @@ final class RollingUpgrade {
     private static boolean isStopVisible(ClusterFile nodes, NodeRole role) {
         return role == NodeRole.WORKER
                 || (role == NodeRole.MANAGER && nodes.listNodes(role).size() >= 3);
+    }
+
+    private static ClusterFile omitDroppedManagers(ClusterFile nodes, ClusterQueries queries) throws SQLException {
+        List<String> addresses = queries.queryColumn("SELECT address FROM gangway.nodes WHERE role = 'manager'");
+        return new ClusterFile(
+                nodes.formatVersion(),
+                nodes.settings(),
+                nodes.nodes().stream()
+                        .filter(node -> node.role() != NodeRole.MANAGER || addresses.contains(node.formatAddress()))
+                        .toList());
     }
 
     private static int readClusterVersion(ClusterQueries queries) {
@@ -80,20 +90,16 @@ final class RollingUpgrade {
     }
 
     /** The leader follows the other managers, so that it checks their state hashes first, and only one election is needed. */
-    private static List<List<LocalNode>> planRestarts(ClusterFile nodes, ClusterQueries queries) {
-        try {
-            List<String> leaderNames = queries.queryColumn("SELECT name FROM gangway.nodes WHERE is_leader");
-            List<LocalNode> managers = nodes.listNodes(NodeRole.MANAGER).stream()
-                    .sorted(Comparator.comparing(manager -> leaderNames.contains(manager.name())))
-                    .toList();
-            return ImmutableList.<List<LocalNode>>builder()
-                    .addAll(Lists.partition(managers, 1))
-                    .addAll(groupWorkers(nodes.listNodes(NodeRole.WORKER), queries))
-                    .addAll(Lists.partition(nodes.listNodes(NodeRole.COORDINATOR), 1))
-                    .build();
-        } catch (SQLException exception) {
-            throw new StartupException("cannot list the nodes: " + exception.getMessage(), exception);
-        }
+    private static List<List<LocalNode>> planRestarts(ClusterFile nodes, ClusterQueries queries) throws SQLException {
+        List<String> leaderNames = queries.queryColumn("SELECT name FROM gangway.nodes WHERE is_leader");
+        List<LocalNode> managers = nodes.listNodes(NodeRole.MANAGER).stream()
+                .sorted(Comparator.comparing(manager -> leaderNames.contains(manager.name())))
+                .toList();
+        return ImmutableList.<List<LocalNode>>builder()
+                .addAll(Lists.partition(managers, 1))
+                .addAll(groupWorkers(nodes.listNodes(NodeRole.WORKER), queries))
+                .addAll(Lists.partition(nodes.listNodes(NodeRole.COORDINATOR), 1))
+                .build();
     }
 
     /** Groups the workers by rack, unless a shard still has two replicas in one rack. */

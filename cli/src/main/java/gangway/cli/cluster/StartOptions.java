@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code gangway cluster start}. An absent option keeps its stored or default value. */
 final class StartOptions {
-    @Option(names = "--managers", paramLabel = "COUNT", description = "Default: 3.")
+    @Option(names = "--managers", paramLabel = "COUNT", description = "Default: 3. An existing cluster can grow.")
     @Nullable
     Integer managerCount;
 
@@ -70,7 +70,7 @@ final class StartOptions {
     ClusterSettings updateSettings(ClusterSettings stored, Consumer<String> warningSink) {
         ClusterSettings requested = overrideSettings(stored);
         ClusterSettings effective = new ClusterSettings(
-                stored.managerCount(),
+                Math.max(stored.managerCount(), requested.managerCount()),
                 Math.max(stored.coordinatorCount(), requested.coordinatorCount()),
                 Math.max(stored.workerCount(), requested.workerCount()),
                 stored.basePort(),

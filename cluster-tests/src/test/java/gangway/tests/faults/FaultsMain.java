@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             RepairTrafficCommand.class,
             CongestionCommand.class,
             UpgradeFaultsCommand.class,
+            ManagerChangesCommand.class,
             SoakCommand.class,
             RecordCommand.class,
             CheckCommand.class

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.columnar.ClusterVersion;
+import gangway.rpc.query.WarmUpScript;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,11 +73,18 @@ final class RollingUpgradeTest {
     @Test
     void refusesFinalizationWithAnEarlierNodeAndThenThatNode() throws Exception {
         Path next = NextRelease.buildInstallation(directory.resolve("next"));
-        try (TestCluster cluster = TestCluster.start("--workers", 2)) {
+        try (TestCluster cluster =
+                TestCluster.startWithEnvironment(Map.of(WarmUpScript.ENABLING_VARIABLE, "true"), "--workers", 2)) {
             cluster.executeSql("CREATE TABLE lanes AS SELECT generate_series(1, 3) AS id");
             cluster.stopCluster();
             cluster.runClusterCommand(next, "start").requireSuccess();
             List<String> names = List.of("worker-1", "coordinator-1", "manager-2");
+            // A warm-up runs a cluster of its own inside the process.
+            waitUntilAsserted(
+                    () -> assertThat(Path.of(cluster.getNode("coordinator-0").logFile()))
+                            .content()
+                            .containsPattern("(?s)Started.*Started.*The warm-up finished"));
+            assertThat(cluster.queryRows(VERSIONS_SQL)).containsExactly(VERSION + "|" + NextRelease.VERSION);
             for (String name : names) {
                 restartNode(cluster, name, CURRENT, VERSION);
                 assertFailure(cluster, FINALIZE_SQL, "55000", name);
@@ -157,7 +166,7 @@ final class RollingUpgradeTest {
         assertThat(Path.of(node.logFile())).content().contains(expectedMessage);
     }
 
-    private static void assertFailure(TestCluster cluster, String sql, String sqlState, String messagePart) {
+    static void assertFailure(TestCluster cluster, String sql, String sqlState, String messagePart) {
         assertThatExceptionOfType(SQLException.class)
                 .isThrownBy(() -> cluster.executeSql(sql.split("; ", -1)))
                 .withMessageContaining(messagePart)

@@ -113,6 +113,12 @@ public final class CoordinatorController {
         return channel.getMaxCommitBytes();
     }
 
+    /** Replaces the addresses that the constructor was given by those that a manager has reported. */
+    public List<CoordinatorEffect> setManagerAddresses(List<String> addresses) {
+        channel.setManagerAddresses(addresses);
+        return drainEffects();
+    }
+
     public List<ManagerStatus> listManagers(long nowMillis) {
         return channel.listManagers(nowMillis);
     }

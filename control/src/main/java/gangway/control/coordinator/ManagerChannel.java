@@ -29,7 +29,7 @@ final class ManagerChannel {
     private record Contact(CoordinatorMessage.RenewalReply reply, long heardAtMillis) {}
 
     private final CoordinatorIdentity identity;
-    private final List<String> managerAddresses;
+
     private final Consumer<CoordinatorEffect> effects;
     private final Map<String, Contact> contactsByAddress = new TreeMap<>();
     private final Deque<Command> unacknowledgedCommands = new ArrayDeque<>();
@@ -38,6 +38,11 @@ final class ManagerChannel {
 
     /** The commands that wait for {@link #releaseCommands}, or null while commands are sent at once. */
     private @Nullable List<Command> withheldCommands = new ArrayList<>();
+
+    private List<String> managerAddresses;
+
+    /** The configured addresses may name proxies, whose replies come from other addresses. */
+    private boolean areAddressesLearned;
 
     private long clusterId;
     private long epochId;
@@ -177,8 +182,17 @@ final class ManagerChannel {
         return events;
     }
 
+    void setManagerAddresses(List<String> addresses) {
+        managerAddresses = List.copyOf(addresses);
+        areAddressesLearned = true;
+        contactsByAddress.keySet().retainAll(addresses);
+        nextRenewalAtMillis = Long.MIN_VALUE;
+    }
+
     void onRenewalReply(String sender, CoordinatorMessage.RenewalReply reply, long nowMillis) {
-        contactsByAddress.put(sender, new Contact(reply, nowMillis));
+        if (!areAddressesLearned || managerAddresses.contains(sender)) {
+            contactsByAddress.put(sender, new Contact(reply, nowMillis));
+        }
     }
 
     void onTick(long nowMillis) {

@@ -72,6 +72,7 @@ public final class ManagerController {
     private boolean hasNewEvidence;
     private boolean isCaughtUp = true;
     private boolean checksStateHashes = true;
+    private int initialClusterVersion = ClusterVersion.SUPPORTED.oldest();
 
     /** Applies only to the absent managers from which it was derived, so it is not queued with the other proposals. */
     private LogRecord.@Nullable SetAbsentManagers absenceChange;
@@ -229,10 +230,16 @@ public final class ManagerController {
                 context.state.getLastAdmissions(),
                 LogEntry.CURRENT_RULE_VERSION,
                 epochId,
-                context.state.getClusterId() == 0
-                        ? ClusterVersion.SUPPORTED.newest()
-                        : context.state.getClusterVersion(),
+                context.state.getClusterId() == 0 ? initialClusterVersion : context.state.getClusterVersion(),
                 context.state.getStateHash());
+    }
+
+    /**
+     * Makes a new cluster start at the newest version. Only a real manager calls this, because the cluster of a warm-up must
+     * activate no version in the process that hosts it.
+     */
+    public void foundAtNewestVersion() {
+        initialClusterVersion = ClusterVersion.SUPPORTED.newest();
     }
 
     /** Lets a forced recovery replay a log that no available release reproduces exactly. */

@@ -28,6 +28,6 @@ public sealed interface LogRecord
     /** A worker has seen a state, or stores a write, that the leader does not find in its log. */
     record ReportLostHistory(String workerName, HistoryPosition position, long maxWriteId) implements LogRecord {}
 
-    /** Tells later leaders where these managers' logs end. The keys are indexes in the manager group. */
+    /** Tells later leaders where these managers' logs end. The keys are the managers' ids in their group. */
     record SetAbsentManagers(Map<Integer, AbsentManager> managersByMember) implements LogRecord {}
 }

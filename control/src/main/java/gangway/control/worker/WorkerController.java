@@ -32,7 +32,7 @@ public final class WorkerController {
             new SqlError(SqlState.QUERY_CANCELED, "the coordinator cancelled the query");
 
     private final WorkerIdentity identity;
-    private final List<String> managerAddresses;
+    private volatile List<String> managerAddresses;
     private final List<WorkerEffect> effects = new ArrayList<>();
     private final WorkerLedger ledger;
     private final ManifestSchedule manifests = new ManifestSchedule();
@@ -170,6 +170,11 @@ public final class WorkerController {
     /** Returns whether the grant has been confirmed or released, so that late data for it can be dropped. */
     public boolean isFinished(long grantIndex) {
         return ledger.isFinished(grantIndex);
+    }
+
+    /** Replaces the addresses that the constructor was given. Thread-safe. */
+    public void setManagerAddresses(List<String> addresses) {
+        managerAddresses = List.copyOf(addresses);
     }
 
     /** Sets the peers that the next heartbeats report as alive. Thread-safe. */

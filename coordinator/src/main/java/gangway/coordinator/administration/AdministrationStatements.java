@@ -102,6 +102,7 @@ public final class AdministrationStatements {
                 applyAsAdministrator("DROP LOCATION", new CatalogChange.DropLocation(drop.name()));
             case AdministrationStatement.DrainNode drain -> drainNode(drain.name());
             case AdministrationStatement.DropNode drop -> dropNode(drop.name());
+            case AdministrationStatement.AddManager add -> new ClusterChanges(session).addManager(add.address());
             case AdministrationStatement.FinalizeUpgrade _ -> new ClusterChanges(session).finalizeUpgrade();
             case AdministrationStatement.AlterTicket alter -> {
                 createTicketChanges(view.getAccess().identity())
@@ -152,13 +153,16 @@ public final class AdministrationStatements {
 
     private String dropNode(String name) {
         session.getCatalogView().getAccess().requireAdministrator("run DROP NODE");
+        if (new ClusterChanges(session).tryDropManager(name)) {
+            return "DROP NODE";
+        }
         for (ManagerStatus manager : session.getServices().getControlPlane().listManagers()) {
             if (!manager.isAlive() && session.getTransaction().getCatalog().isDrainDue(name)) {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE,
                         "the drain of worker \"%s\" waits for the manager at %s, which is down"
                                 .formatted(name, manager.address()),
-                        "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost.");
+                        "A forced recovery from its log may need the worker's files. Start it, with an empty directory if its disk is lost, or replace it.");
             }
         }
         boolean isDrained = session.getTransaction().getCatalog().workers().stream()

@@ -29,6 +29,8 @@ import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.managers.ManagerChange;
+import gangway.rpc.managers.ManagerDirectory;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import java.security.SecureRandom;
@@ -86,6 +88,7 @@ public final class ControlPlane {
     private final SequenceReserver sequences = new SequenceReserver(this);
     private final String coordinatorName;
     private final RpcEndpoint endpoint;
+    private final ManagerDirectory managers;
     private final CoordinatorController controller;
     private final Consumer<CoordinatorEffect> queryEffects;
 
@@ -109,12 +112,14 @@ public final class ControlPlane {
         coordinatorName = config.name();
         this.endpoint = endpoint;
         this.queryEffects = queryEffects;
+        managers = new ManagerDirectory(config, endpoint, /* clusterId= */ 0);
         controller = new CoordinatorController(
                 new CoordinatorIdentity(
                         config.name(),
                         new SecureRandom().nextLong(),
                         endpoint.getLocalAddress().toString()),
-                config.managers().stream().map(NodeAddress::toString).toList());
+                managers.formatAddresses());
+        managers.addListener(addresses -> enqueueStep(target -> target.setManagerAddresses(addresses)));
     }
 
     /** Completes with the coordinator id of this boot, once the managers have registered it and sent the catalog. */
@@ -259,6 +264,20 @@ public final class ControlPlane {
     /** Returns the limit of a commit record's estimated size, which follows the smallest manager's heap. */
     public long getMaxCommitBytes() {
         return callController(controller::getMaxCommitBytes);
+    }
+
+    public List<NodeAddress> getManagerAddresses() {
+        return managers.getAddresses();
+    }
+
+    /** Asks {@code manager} for the next step of a change. Unlike other futures, this one fails if the manager does not answer. */
+    public CompletableFuture<ManagerChange.Reply> changeManager(
+            NodeAddress manager, String address, boolean isRemoval) {
+        return endpoint.request(
+                manager,
+                new ManagerChange(callController(controller::getClusterId), address, isRemoval),
+                ManagerChange.Reply.class,
+                Duration.ofMillis(LEADER_TIMEOUT_MILLIS));
     }
 
     public List<ManagerStatus> listManagers() {

@@ -45,10 +45,10 @@ public final class WorkerDirectory {
     /** The workers that registered up to this index have been asked to connect. Confined to the timer. */
     private long connectedRegistrationIndex;
 
-    public WorkerDirectory(RpcEndpoint endpoint, NodeConfig config, Supplier<Catalog> catalog) {
+    public WorkerDirectory(RpcEndpoint endpoint, NodeConfig config, ControlPlane controlPlane) {
         this.endpoint = endpoint;
-        this.catalog = catalog;
-        links = new LinkMonitor(endpoint, config.managers());
+        catalog = controlPlane::getCatalog;
+        links = new LinkMonitor(endpoint, controlPlane::getManagerAddresses);
         usesTls = config.credentials() != null;
     }
 

@@ -87,7 +87,7 @@ public final class QueryService implements AutoCloseable {
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
 
         RetainedResults retainedResults = new RetainedResults(spoolSpace);
-        WorkerDirectory workers = new WorkerDirectory(endpoint, config, controlPlane::getCatalog);
+        WorkerDirectory workers = new WorkerDirectory(endpoint, config, controlPlane);
         QueryProfiles profiles = new QueryProfiles(
                 endpoint,
                 () -> mailboxesByQueryId.values().stream().flatMap(mailbox -> Stream.ofNullable(mailbox.execution)));

@@ -1,7 +1,8 @@
 package gangway.manager.raft;
 
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps the logs of different clusters apart. Raft takes two entries with the same term and index for equal, so it would
@@ -10,13 +11,12 @@ import java.util.List;
 final class ClusterIdentity {
     private final RaftLog log;
     private final RaftHost host;
-    private final long[] reportedIds;
+    private final Map<String, Long> reportedIdsByMember = new HashMap<>();
     private long clusterId;
 
-    ClusterIdentity(int memberCount, RaftLog log, RaftHost host) {
+    ClusterIdentity(RaftLog log, RaftHost host) {
         this.log = log;
         this.host = host;
-        reportedIds = new long[memberCount];
     }
 
     /** Returns 0 unless the log shows that its first payload is committed: a leader proposes a second only then. */
@@ -33,10 +33,10 @@ final class ClusterIdentity {
     }
 
     /** Returns whether packets with {@code senderId} must be ignored, and tells the host if a majority has that id. */
-    boolean isForeign(int sender, long senderId) {
-        reportedIds[sender] = senderId;
+    boolean isForeign(String sender, long senderId) {
+        reportedIdsByMember.put(sender, senderId);
         boolean isForeign = senderId != 0 && getClusterId() != 0 && senderId != clusterId;
-        if (isForeign && Arrays.stream(reportedIds).filter(id -> id == senderId).count() > reportedIds.length / 2) {
+        if (isForeign && isReportedByMajority(senderId)) {
             host.onForeignLog(clusterId, senderId);
         }
         return isForeign;
@@ -50,6 +50,14 @@ final class ClusterIdentity {
                 && !listCandidateIds(1).contains(senderId)) {
             log.truncateLogEntriesFrom(log.getState().snapshot().position().index() + 1);
         }
+    }
+
+    private boolean isReportedByMajority(long id) {
+        List<String> voters = log.getMembership().listVoters();
+        return voters.stream()
+                        .filter(voter -> reportedIdsByMember.getOrDefault(voter, 0L) == id)
+                        .count()
+                > voters.size() / 2;
     }
 
     private List<Long> listCandidateIds(int maxCount) {

@@ -1,7 +1,8 @@
 package gangway.manager.raft;
 
 import gangway.manager.raft.PeerMessage.PriorityReport;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +30,15 @@ final class LeadershipTransfer {
     /** The times of the first and the last of a follower's consecutive reports of a higher priority. */
     private record Interval(long startMillis, long endMillis) {}
 
-    private final @Nullable Interval[] higherPriorityIntervals;
+    private final Map<String, Interval> higherPriorityIntervals = new HashMap<>();
     private long priority;
     private long nextReportMillis = Long.MIN_VALUE;
     private long cooldownEndMillis = Long.MIN_VALUE;
     private long nextTransferMillis = Long.MIN_VALUE;
     private long postponedUntilMillis = Long.MIN_VALUE;
-    private int successor = HardState.NO_MEMBER;
+    private @Nullable String successor;
     private int transferTerm;
     private long deadlineMillis;
-
-    LeadershipTransfer(int memberCount) {
-        higherPriorityIntervals = new Interval[memberCount];
-    }
 
     PriorityReport createReport(int term, long nowMillis) {
         return new PriorityReport(term, priority, nowMillis < cooldownEndMillis);
@@ -59,11 +56,12 @@ final class LeadershipTransfer {
     /** Restarts the comparisons too, because the leader may have yet to read the heartbeats that waited behind the commit. */
     void endPostponement() {
         postponedUntilMillis = Long.MIN_VALUE;
-        Arrays.fill(higherPriorityIntervals, null);
+        higherPriorityIntervals.clear();
     }
 
-    /** Returns the follower to which this member is handing over, or {@link HardState#NO_MEMBER}. */
-    int getSuccessor() {
+    /** Returns the follower to which this member is handing over, or null. */
+    @Nullable
+    String getSuccessor() {
         return successor;
     }
 
@@ -77,29 +75,42 @@ final class LeadershipTransfer {
     }
 
     /** Handles a report of the term that this member leads. */
-    void addReport(int follower, PriorityReport report, long nowMillis) {
-        Interval previous = higherPriorityIntervals[follower];
+    void addReport(String follower, PriorityReport report, long nowMillis) {
+        Interval previous = higherPriorityIntervals.remove(follower);
         long startMillis = previous == null || nowMillis - previous.endMillis() > MAX_REPORT_GAP_MILLIS
                 ? nowMillis
                 : previous.startMillis();
         boolean isPreferred = report.isInCooldown()
                 ? priority < RaftReplica.MIN_SERVING_PRIORITY && report.priority() >= RaftReplica.MIN_SERVING_PRIORITY
                 : report.priority() > priority;
-        higherPriorityIntervals[follower] = isPreferred ? new Interval(startMillis, nowMillis) : null;
+        if (isPreferred) {
+            higherPriorityIntervals.put(follower, new Interval(startMillis, nowMillis));
+        }
         if (isPreferred
                 && nowMillis - startMillis >= PERSISTENCE_MILLIS
                 && nowMillis >= Math.max(nextTransferMillis, postponedUntilMillis)) {
-            successor = follower;
-            transferTerm = report.term();
-            deadlineMillis = nowMillis + TIMEOUT_MILLIS;
-            nextTransferMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-            cooldownEndMillis = nowMillis + COOLDOWN_MILLIS;
+            startTransfer(follower, report.term(), nowMillis);
         }
+    }
+
+    /** Hands over whatever the priorities are, unless the previous attempt is recent. */
+    void requestTransfer(String follower, int term, long nowMillis) {
+        if (nowMillis >= nextTransferMillis) {
+            startTransfer(follower, term, nowMillis);
+        }
+    }
+
+    private void startTransfer(String follower, int term, long nowMillis) {
+        successor = follower;
+        transferTerm = term;
+        deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+        nextTransferMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+        cooldownEndMillis = nowMillis + COOLDOWN_MILLIS;
     }
 
     void onTick(int term, long nowMillis) {
         if (term != transferTerm || nowMillis >= deadlineMillis) {
-            successor = HardState.NO_MEMBER;
+            successor = null;
         }
     }
 }

@@ -1,16 +1,20 @@
 package gangway.manager.raft;
 
 import io.microraft.RaftEndpoint;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** A member index in the form that MicroRaft uses. */
-record MemberEndpoint(int index) implements RaftEndpoint {
-    static int getIndex(@Nullable RaftEndpoint endpoint) {
-        return endpoint == null ? HardState.NO_MEMBER : ((MemberEndpoint) endpoint).index();
+/** A member's address in the form that MicroRaft uses. */
+record MemberEndpoint(String address) implements RaftEndpoint {
+    static String getAddress(RaftEndpoint endpoint) {
+        return ((MemberEndpoint) endpoint).address();
+    }
+
+    static List<RaftEndpoint> fromAddresses(List<String> addresses) {
+        return addresses.stream().<RaftEndpoint>map(MemberEndpoint::new).toList();
     }
 
     @Override
     public Object getId() {
-        return index;
+        return address;
     }
 }

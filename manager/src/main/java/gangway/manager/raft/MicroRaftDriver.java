@@ -2,6 +2,7 @@ package gangway.manager.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import gangway.manager.raft.PeerMessage.Acknowledgment;
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
@@ -16,12 +17,12 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a MicroRaft node on the caller's thread. After a method has thrown, the driver must be discarded. */
@@ -35,25 +36,19 @@ final class MicroRaftDriver {
     /** Bounds the step in which a leader searches for the end of a short log. */
     private static final int MAX_LOCAL_REJECTION_COUNT = 200;
 
-    private record ReceivedRejection(int sender, Rejection rejection) {}
+    private record ReceivedRejection(String sender, Rejection rejection) {}
 
-    private record ReceivedAcknowledgment(int sender, Acknowledgment acknowledgment) {}
-
-    private final int self;
+    private final String self;
     private final int snapshotInterval;
     private final int maxAppliedBytes;
     private final RaftLog log;
     private final RaftHost host;
-    private final ObjIntConsumer<PeerMessage> network;
+    private final BiConsumer<PeerMessage, String> network;
     private final MicroRaftModel model;
     private final MicroRaftScheduler scheduler;
     private final RaftNode node;
 
-    /** For each follower, the highest index that it has acknowledged, with the term in which it did. */
-    private final LogPosition[] acknowledgedPositions;
-
-    /** MicroRaft counts this member's unwritten entries as durable, so these could make it commit too early. */
-    private final List<ReceivedAcknowledgment> withheldAcknowledgments = new ArrayList<>();
+    private final AcknowledgmentGate acknowledgments;
 
     private @Nullable ReceivedRejection currentRejection;
     private @Nullable SnapshotReceiver snapshotReceiver;
@@ -81,8 +76,9 @@ final class MicroRaftDriver {
             ReplicaConfig config,
             RaftLog log,
             @Nullable SnapshotContents storedSnapshot,
+            boolean isCatchingUp,
             RaftHost host,
-            ObjIntConsumer<PeerMessage> network,
+            BiConsumer<PeerMessage, String> network,
             Random random,
             long nowMillis) {
         self = config.self();
@@ -91,15 +87,14 @@ final class MicroRaftDriver {
         this.log = log;
         this.host = host;
         this.network = network;
-        model = new MicroRaftModel(config);
+        model = new MicroRaftModel(config, log);
         scheduler = new MicroRaftScheduler(random, nowMillis);
-        acknowledgedPositions = new LogPosition[config.memberCount()];
-        Arrays.fill(acknowledgedPositions, LogPosition.START);
+        acknowledgments = new AcknowledgmentGate(self, log);
         lastTermWithLeader = getTerm();
         StoredState state = log.getState();
         node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModel.GROUP_ID)
-                .setRestoredState(model.toRestoredState(state, storedSnapshot))
+                .setRestoredState(model.toRestoredState(storedSnapshot, isCatchingUp))
                 .setConfig(MicroRaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(snapshotInterval)
                         .setMaxPendingLogEntryCount(state.entries().size() + snapshotInterval)
@@ -115,16 +110,32 @@ final class MicroRaftDriver {
         var _ = node.start();
     }
 
-    int getLeader() {
-        return MemberEndpoint.getIndex(node.getTerm().getLeaderEndpoint());
+    @Nullable
+    String getLeader() {
+        RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
+        return leader == null ? null : MemberEndpoint.getAddress(leader);
     }
 
+    boolean isLeader() {
+        return self.equals(getLeader());
+    }
+
+    /** Returns the latest membership that this member knows to be committed. */
+    Membership getCommittedMembership() {
+        return log.getMembership(
+                Math.max(committedIndex, log.getState().snapshot().position().index()));
+    }
+
+    /** Includes a member whose removal is not committed yet. */
     ReplicationProgress getReplicationProgress() {
-        List<Long> indexes = new ArrayList<>();
-        for (LogPosition position : acknowledgedPositions) {
-            indexes.add(position.term() == getTerm() ? position.index() : 0);
+        Map<Integer, Long> indexes = new TreeMap<>();
+        for (String member : Iterables.concat(
+                getCommittedMembership().listAddresses(), log.getMembership().listAddresses())) {
+            long ownIndex = isLeadershipReported ? Math.min(appliedIndex, log.getDurableIndex()) : 0;
+            indexes.put(
+                    log.getMembership().findId(member),
+                    member.equals(self) ? ownIndex : acknowledgments.getAcknowledgedIndex(member));
         }
-        indexes.set(self, isLeadershipReported ? Math.min(appliedIndex, log.getDurableIndex()) : 0);
         return new ReplicationProgress(appliedIndex, indexes);
     }
 
@@ -136,10 +147,17 @@ final class MicroRaftDriver {
         return isLeadershipReported && appliedIndex == log.getLastPosition().index();
     }
 
-    /** Returns whether {@code follower} has acknowledged the whole log in the current term. */
-    boolean isCaughtUp(int follower) {
-        return acknowledgedPositions[follower].equals(
-                new LogPosition(getTerm(), log.getLastPosition().index()));
+    /** Returns how many entries {@code follower} has yet to acknowledge in the current term. */
+    long getLag(String follower) {
+        return log.getLastPosition().index() - acknowledgments.getAcknowledgedIndex(follower);
+    }
+
+    /** Requires {@link #isReadyToPropose}, which ensures that the previous change and an entry of this term are committed. */
+    void proposeRole(String address, Membership.Role role) {
+        var _ = node.replicate(new MembershipOperation(log.getMembership()
+                .withRole(address, role, log.getLastPosition().index() + 1)));
+        runTasks();
+        acknowledgments.forgetNonMembers();
     }
 
     void proposePayload(byte[] payload) {
@@ -155,7 +173,7 @@ final class MicroRaftDriver {
     void compactLog(long minimumBytes) {
         padLogAfterErasure();
         long growthFactor = host.isSnapshotRequired() ? PADDING_GROWTH_FACTOR : log.getGrowthFactor(minimumBytes);
-        if (growthFactor == 0 || hasUnappliedEntries() || getLeader() == HardState.NO_MEMBER) {
+        if (growthFactor == 0 || hasUnappliedEntries() || getLeader() == null) {
             return;
         }
         int minimumDistance = snapshotInterval / 10 + 1;
@@ -198,8 +216,8 @@ final class MicroRaftDriver {
     }
 
     /** Skips the heartbeat timeout if {@code member} is the leader, because its process has probably ended. */
-    void suspectMember(int member) {
-        if (member == getLeader()) {
+    void suspectMember(String member) {
+        if (member.equals(getLeader())) {
             scheduler.expireHeartbeatTimeout();
         }
     }
@@ -211,9 +229,12 @@ final class MicroRaftDriver {
         }
     }
 
-    void handleMessage(int sender, PeerMessage message) {
+    void handleMessage(String sender, PeerMessage message) {
         switch (message) {
-            case Acknowledgment acknowledgment -> handleAcknowledgment(sender, acknowledgment);
+            case Acknowledgment acknowledgment -> {
+                acknowledgments.addAcknowledgment(sender, acknowledgment);
+                deliverAcknowledgments();
+            }
             case Rejection rejection when rejection.term() == getTerm() -> handleRejection(sender, rejection);
             // MicroRaft would not answer, and the leader would offer the same snapshot indefinitely.
             case SnapshotTransfer transfer
@@ -221,7 +242,7 @@ final class MicroRaftDriver {
                 network.accept(new Acknowledgment(getTerm(), transfer.sequence(), committedIndex), sender);
             case SnapshotTransfer transfer -> handleTransfer(sender, transfer);
             case ChunkRequest request -> {
-                if (request.term() == getTerm() && getLeader() == self) {
+                if (request.term() == getTerm() && isLeader()) {
                     lastTransferIndex = appliedIndex;
                     currentChunkIndex = request.chunkIndex();
                     deliverMessage(sender, request);
@@ -231,7 +252,7 @@ final class MicroRaftDriver {
         }
     }
 
-    private void handleTransfer(int leader, SnapshotTransfer transfer) {
+    private void handleTransfer(String leader, SnapshotTransfer transfer) {
         if (snapshotReceiver == null || snapshotReceiver.compareTransfer(transfer) > 0) {
             snapshotReceiver = new SnapshotReceiver(log, host, transfer);
         }
@@ -242,40 +263,19 @@ final class MicroRaftDriver {
         runTasks();
     }
 
-    private void handleAcknowledgment(int follower, Acknowledgment acknowledgment) {
-        LogPosition position = new LogPosition(acknowledgment.term(), acknowledgment.matchIndex());
-        if (position.isAtLeast(acknowledgedPositions[follower])) {
-            acknowledgedPositions[follower] = position;
-        }
-        withheldAcknowledgments.add(new ReceivedAcknowledgment(follower, acknowledgment));
-        deliverAcknowledgments();
-    }
-
-    /** Passes on the acknowledgments of entries that this member's disk has, or a majority without it. */
+    /** Passes on the acknowledgments that {@link AcknowledgmentGate} releases. */
     void deliverAcknowledgments() {
-        for (ReceivedAcknowledgment received : List.copyOf(withheldAcknowledgments)) {
-            Acknowledgment acknowledgment = received.acknowledgment();
-            if (acknowledgment.matchIndex() <= log.getDurableIndex() || hasMajorityOfFollowers(acknowledgment)) {
-                withheldAcknowledgments.remove(received);
-                isHandlingAcknowledgment = true;
-                deliverMessage(received.sender(), acknowledgment);
-                isHandlingAcknowledgment = false;
-            } else if (acknowledgment.term() != getTerm()) {
-                withheldAcknowledgments.remove(received);
-            }
+        for (var received = acknowledgments.pollAcknowledgment();
+                received != null;
+                received = acknowledgments.pollAcknowledgment()) {
+            isHandlingAcknowledgment = true;
+            deliverMessage(received.sender(), received.acknowledgment());
+            isHandlingAcknowledgment = false;
         }
     }
 
-    private boolean hasMajorityOfFollowers(Acknowledgment acknowledgment) {
-        return Arrays.stream(acknowledgedPositions)
-                        .filter(position -> position.term() == acknowledgment.term()
-                                && position.index() >= acknowledgment.matchIndex())
-                        .count()
-                > acknowledgedPositions.length / 2;
-    }
-
-    private void handleRejection(int follower, Rejection rejection) {
-        if (acknowledgedPositions[follower].isAtLeast(new LogPosition(getTerm(), rejection.previousIndex()))) {
+    private void handleRejection(String follower, Rejection rejection) {
+        if (acknowledgments.hasAcknowledged(follower, rejection.previousIndex())) {
             // The follower has lost entries. MicroRaft forgets a follower's match index only in a new term.
             adoptTerm(getTerm() + 1);
             return;
@@ -285,7 +285,7 @@ final class MicroRaftDriver {
         currentRejection = null;
     }
 
-    private void deliverMessage(int sender, PeerMessage message) {
+    private void deliverMessage(String sender, PeerMessage message) {
         node.handle(model.fromRecord(new MemberEndpoint(sender), message));
         runTasks();
     }
@@ -299,13 +299,15 @@ final class MicroRaftDriver {
             if (node.getStatus() == RaftNodeStatus.TERMINATED) {
                 throw new UncheckedIOException(new IOException("cannot write the Raft log"));
             }
+            // MicroRaft passes no change of the members to the state machine.
+            committedIndex = Math.max(committedIndex, node.getCommittedMembers().getLogIndex());
             reportLostLeadership();
-            if (getLeader() != HardState.NO_MEMBER) {
+            if (getLeader() != null) {
                 lastTermWithLeader = getTerm();
             }
             scheduler.setFailedElectionCount(getTerm() - lastTermWithLeader);
         }
-        if (getLeader() == self) {
+        if (isLeader()) {
             applyNextEntries();
         }
     }
@@ -321,7 +323,7 @@ final class MicroRaftDriver {
             byteCount += entry.payload().length;
             if (entry.payload().length > 0) {
                 applyPayload(entry.payload());
-            } else if (!isLeadershipReported && getLeader() == self && entry.term() == getTerm()) {
+            } else if (!isLeadershipReported && isLeader() && entry.term() == getTerm()) {
                 isLeadershipReported = true;
                 host.onLeadershipGained(getTerm());
             }
@@ -341,7 +343,7 @@ final class MicroRaftDriver {
     }
 
     private void reportLostLeadership() {
-        if (isLeadershipReported && getLeader() != self) {
+        if (isLeadershipReported && !isLeader()) {
             isLeadershipReported = false;
             host.onLeadershipLost();
         }
@@ -354,9 +356,9 @@ final class MicroRaftDriver {
     private final class OutboundTransport implements Transport {
         @Override
         public void send(RaftEndpoint target, RaftMessage outbound) {
-            int member = MemberEndpoint.getIndex(target);
+            String member = MemberEndpoint.getAddress(target);
             PeerMessage message = model.toRecord(outbound, log.getLastPosition().index(), currentChunkIndex);
-            if (member == self || stateMachineFailure != null || message == null) {
+            if (member.equals(self) || stateMachineFailure != null || message == null) {
                 return;
             }
             if (message instanceof Append append) {
@@ -364,8 +366,8 @@ final class MicroRaftDriver {
                     // It carries only the new commit index, which the next entry or heartbeat carries too.
                     return;
                 }
-                if (currentRejection instanceof ReceivedRejection(int sender, Rejection rejection)
-                        && sender == member
+                if (currentRejection instanceof ReceivedRejection(String sender, Rejection rejection)
+                        && sender.equals(member)
                         && append.previous().index()
                                 > Math.max(
                                         rejection.lastIndex(), rejection.previousIndex() - MAX_LOCAL_REJECTION_COUNT)) {
@@ -403,8 +405,10 @@ final class MicroRaftDriver {
         public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
             runGuarded(() -> {
                 reportLostLeadership();
+                committedIndex = Math.max(committedIndex, index);
                 applyEntries(Long.MAX_VALUE);
-                chunkConsumer.accept(new SnapshotContents(log.startCompaction(index, host.captureState()), null));
+                chunkConsumer.accept(new SnapshotContents(
+                        log.startCompaction(index, host.captureState()), log.getMembership(index), null));
             });
         }
 
@@ -412,7 +416,7 @@ final class MicroRaftDriver {
         public void installSnapshot(long index, List<Object> chunks) {
             runGuarded(() -> {
                 SnapshotContents contents = (SnapshotContents) chunks.getFirst();
-                log.installSnapshot(index, contents.state().join());
+                log.installSnapshot(index, contents.state().join(), contents.membership());
                 committedIndex = index;
                 appliedIndex = index;
                 snapshotReceiver = null;

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between MicroRaft's objects and the records that are sent and stored. */
@@ -40,21 +39,25 @@ final class MicroRaftModel {
     static final String GROUP_ID = "managers";
     private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-    private final RaftGroupMembersView members;
-    private final ReplicaConfig config;
+    /** MicroRaft requires a voter. */
+    private static final Membership NO_MEMBERS = Membership.fromFounders(List.of(""));
 
-    MicroRaftModel(ReplicaConfig config) {
+    private final ReplicaConfig config;
+    private final RaftLog log;
+
+    MicroRaftModel(ReplicaConfig config, RaftLog log) {
         this.config = config;
-        List<RaftEndpoint> endpoints = IntStream.range(0, config.memberCount())
-                .<RaftEndpoint>mapToObj(MemberEndpoint::new)
-                .toList();
-        members = FACTORY.createRaftGroupMembersViewBuilder()
-                .setMembers(endpoints)
-                .setVotingMembers(endpoints)
-                .build();
+        this.log = log;
     }
 
-    RestoredRaftState toRestoredState(StoredState state, @Nullable SnapshotContents snapshot) {
+    /** With {@code isCatchingUp}, MicroRaft does not elect this member at once, even if its old log lists no other voter. */
+    RestoredRaftState toRestoredState(@Nullable SnapshotContents snapshot, boolean isCatchingUp) {
+        StoredState state = log.getState();
+        Membership membership = log.getMembership(state.snapshot().position().index());
+        RaftGroupMembersView members = toView(membership);
+        Membership initialMembership = isCatchingUp && membership.isOnlyVoter(config.self())
+                ? NO_MEMBERS
+                : new Membership(0, membership.founderCount(), membership.members());
         LogPosition base = state.snapshot().position();
         List<SnapshotChunk> chunks = snapshot == null ? List.of() : List.of(createChunk(base, snapshot));
         return new RestoredRaftState(
@@ -62,10 +65,11 @@ final class MicroRaftModel {
                         .setLocalEndpoint(new MemberEndpoint(config.self()))
                         .setVoting(true)
                         .build(),
-                members,
+                toView(initialMembership),
                 FACTORY.createRaftTermPersistentStateBuilder()
                         .setTerm(state.hardState().term())
-                        .setVotedFor(new MemberEndpoint(state.hardState().votedFor()))
+                        // This member may have voted in the current term, so it gives no other member its vote.
+                        .setVotedFor(new MemberEndpoint(config.self()))
                         .build(),
                 FACTORY.createSnapshotEntryBuilder()
                         .setTerm(base.term())
@@ -192,8 +196,12 @@ final class MicroRaftModel {
                         .setLastLogTerm(request.lastPosition().term())
                         .setLastLogIndex(request.lastPosition().index())
                         .build();
-            case Probe _, ProbeReply _, PriorityReport _ ->
-                throw new IllegalArgumentException("MicroRaft has no " + message);
+            case Probe _,
+                    ProbeReply _,
+                    PriorityReport _,
+                    PeerMessage.StopNotice _,
+                    PeerMessage.CatchUpReport _,
+                    PeerMessage.Removal _ -> throw new IllegalArgumentException("MicroRaft has no " + message);
         };
     }
 
@@ -206,7 +214,7 @@ final class MicroRaftModel {
                 .setFlowControlSequenceNumber(transfer.sequence())
                 .setSenderLeader(true)
                 .setSnapshottedMembers(List.of(sender))
-                .setGroupMembersView(members)
+                .setGroupMembersView(toView(transfer.membership()))
                 .setSnapshotTerm(transfer.position().term())
                 .setSnapshotIndex(transfer.position().index())
                 .setTotalSnapshotChunkCount(1)
@@ -217,8 +225,9 @@ final class MicroRaftModel {
     private @Nullable SnapshotTransfer toTransfer(InstallSnapshotRequest request, int chunkIndex) {
         LogPosition position = new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex());
         long sequence = request.getFlowControlSequenceNumber();
+        Membership membership = log.getMembership(position.index());
         if (request.getSnapshotChunk() == null) {
-            return new SnapshotTransfer(request.getTerm(), sequence, position, 0, null, false);
+            return new SnapshotTransfer(request.getTerm(), sequence, position, membership, 0, null, false);
         }
         CompletableFuture<byte[]> state =
                 ((SnapshotContents) request.getSnapshotChunk().getOperation()).state();
@@ -229,7 +238,7 @@ final class MicroRaftModel {
         int endOffset = Math.min(startOffset + config.maxMessageBytes(), state.join().length);
         byte[] bytes = Arrays.copyOfRange(state.join(), startOffset, endOffset);
         return new SnapshotTransfer(
-                request.getTerm(), sequence, position, chunkIndex, bytes, endOffset == state.join().length);
+                request.getTerm(), sequence, position, membership, chunkIndex, bytes, endOffset == state.join().length);
     }
 
     /** Converts entries up to the first with which the payloads reach {@code maxBytes}. */
@@ -237,7 +246,10 @@ final class MicroRaftModel {
         List<RaftEntry> entries = new ArrayList<>();
         for (long byteCount = 0; entries.size() < logEntries.size() && byteCount < maxBytes; ) {
             LogEntry logEntry = logEntries.get(entries.size());
-            entries.add(new RaftEntry(logEntry.getTerm(), (byte[]) logEntry.getOperation()));
+            entries.add(
+                    logEntry.getOperation() instanceof MembershipOperation(Membership membership)
+                            ? new RaftEntry(logEntry.getTerm(), new byte[0], membership)
+                            : new RaftEntry(logEntry.getTerm(), (byte[]) logEntry.getOperation()));
             byteCount += entries.getLast().payload().length;
         }
         return entries;
@@ -249,20 +261,29 @@ final class MicroRaftModel {
             logEntries.add(FACTORY.createLogEntryBuilder()
                     .setIndex(previousIndex + logEntries.size() + 1)
                     .setTerm(entry.term())
-                    .setOperation(entry.payload())
+                    .setOperation(
+                            entry.membership() == null ? entry.payload() : new MembershipOperation(entry.membership()))
                     .build());
         }
         return logEntries;
     }
 
-    private SnapshotChunk createChunk(LogPosition position, SnapshotContents contents) {
+    private static SnapshotChunk createChunk(LogPosition position, SnapshotContents contents) {
         return FACTORY.createSnapshotChunkBuilder()
                 .setTerm(position.term())
                 .setIndex(position.index())
                 .setSnapshotChunkIndex(0)
                 .setSnapshotChunkCount(1)
                 .setOperation(contents)
-                .setGroupMembersView(members)
+                .setGroupMembersView(toView(contents.membership()))
+                .build();
+    }
+
+    private static RaftGroupMembersView toView(Membership membership) {
+        return FACTORY.createRaftGroupMembersViewBuilder()
+                .setLogIndex(membership.index())
+                .setMembers(MemberEndpoint.fromAddresses(membership.listAddresses()))
+                .setVotingMembers(MemberEndpoint.fromAddresses(membership.listVoters()))
                 .build();
     }
 }

@@ -10,7 +10,28 @@ public sealed interface PeerMessage {
     /** Asks for the receiver's term and log position after the sender has started or, with {@code hasMajority}, to confirm its votes. */
     record Probe(int term, long nonce, boolean hasMajority) implements PeerMessage {}
 
-    record ProbeReply(int term, long nonce, LogPosition lastPosition, DiskStatus diskStatus) implements PeerMessage {}
+    /** {@code stopNotice} is that of the prober's previous incarnation, if the sender has it. */
+    record ProbeReply(
+            int term,
+            long nonce,
+            LogPosition lastPosition,
+            DiskStatus diskStatus,
+            Membership membership,
+            @Nullable StopNotice stopNotice)
+            implements PeerMessage {}
+
+    /**
+     * The last message of a planned stop, which bounds all votes and acknowledgments of its sender.
+     *
+     * @param epoch a {@link RaftPacket#receiverEpoch} that the sender has received from the receiver
+     */
+    record StopNotice(int term, LogPosition lastPosition, Membership membership, long epoch) implements PeerMessage {}
+
+    /** Tells the leader that the sender, a learner, has applied the log and could vote. */
+    record CatchUpReport(int term) implements PeerMessage {}
+
+    /** Tells a former member that the committed {@code membership} lacks it. */
+    record Removal(int term, Membership membership) implements PeerMessage {}
 
     /** Asks for a vote in {@code term} or, as a pre-vote, whether the receiver would give one. */
     record Candidacy(int term, boolean isPreVote, LogPosition lastPosition) implements PeerMessage {}
@@ -29,7 +50,13 @@ public sealed interface PeerMessage {
 
     /** Carries one chunk of a snapshot, or offers the snapshot if {@code bytes} is null. */
     record SnapshotTransfer(
-            int term, long sequence, LogPosition position, int chunkIndex, byte @Nullable [] bytes, boolean isLast)
+            int term,
+            long sequence,
+            LogPosition position,
+            Membership membership,
+            int chunkIndex,
+            byte @Nullable [] bytes,
+            boolean isLast)
             implements PeerMessage {}
 
     record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}

@@ -11,11 +11,11 @@ import java.util.TreeMap;
  */
 final class ProbeRound {
     private final long nonce;
-    private final Map<Integer, Long> incarnationsByMember;
-    private final Map<Integer, ProbeReply> repliesByMember = new TreeMap<>();
+    private final Map<String, Long> incarnationsByMember;
+    private final Map<String, ProbeReply> repliesByMember = new TreeMap<>();
 
     /** No earlier probe of this member, in any incarnation, may have had {@code nonce}. */
-    ProbeRound(long nonce, Map<Integer, Long> incarnationsByMember) {
+    ProbeRound(long nonce, Map<String, Long> incarnationsByMember) {
         this.nonce = nonce;
         this.incarnationsByMember = Map.copyOf(incarnationsByMember);
     }
@@ -24,17 +24,17 @@ final class ProbeRound {
         return nonce;
     }
 
-    boolean hasIncarnations(Map<Integer, Long> otherIncarnationsByMember) {
+    boolean hasIncarnations(Map<String, Long> otherIncarnationsByMember) {
         return incarnationsByMember.equals(otherIncarnationsByMember);
     }
 
-    void addReply(int member, long incarnation, ProbeReply reply) {
+    void addReply(String member, long incarnation, ProbeReply reply) {
         if (reply.nonce() == nonce && Long.valueOf(incarnation).equals(incarnationsByMember.get(member))) {
             repliesByMember.put(member, reply);
         }
     }
 
-    Map<Integer, ProbeReply> getRepliesByMember() {
+    Map<String, ProbeReply> getRepliesByMember() {
         return repliesByMember;
     }
 }

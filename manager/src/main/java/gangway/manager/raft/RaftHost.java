@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 /** The network and state machine of a {@link RaftReplica}. Its methods must not call the replica. */
 public interface RaftHost {
     /** Sends a packet, which may be lost, duplicated or reordered. */
-    void sendPacket(int member, RaftPacket packet);
+    void sendPacket(String address, RaftPacket packet);
+
+    /** Reports this member's id in its {@link Membership}, before the first payload. */
+    default void setMemberId(int memberId) {}
+
+    /** Reports that the group has removed this member, which gets no further entries. */
+    void onRemoved();
 
     /** Applies a committed entry's payload, in log order. */
     void applyPayload(byte[] payload);

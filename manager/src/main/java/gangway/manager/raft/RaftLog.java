@@ -1,6 +1,9 @@
 package gangway.manager.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Futures;
+import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -11,6 +14,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -29,9 +34,15 @@ final class RaftLog implements RaftStore {
     private final RaftStorage storage;
     private final RaftHost host;
     private final WriteQueue writes;
+
+    /** Whether a flush performs the writes itself. */
     private final boolean isSynchronous;
+
     private final Executor snapshotExecutor;
     private final List<RaftEntry> entries;
+    /** The memberships since at least the snapshot, by their log index. */
+    private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
     private HardState hardState;
     private Snapshot snapshot;
     private long appendedBytes;
@@ -45,9 +56,10 @@ final class RaftLog implements RaftStore {
 
     private int lastChunkTerm;
 
-    /** With {@code isSynchronous}, a flush performs the writes itself. */
-    RaftLog(StoredState state, RaftStorage storage, RaftHost host, Executor snapshotExecutor, boolean isSynchronous) {
-        this.isSynchronous = isSynchronous;
+    RaftLog(ReplicaConfig config, StoredState state, RaftStorage storage, RaftHost host, Executor snapshotExecutor) {
+        state.listMemberships(config.founders()).forEach(this::addMembership);
+        // A lone voter commits as soon as its flush returns. No group shrinks to one voter.
+        isSynchronous = getMembership().isOnlyVoter(config.self());
         writes = new WriteQueue(storage);
         this.storage = storage;
         this.host = host;
@@ -95,6 +107,30 @@ final class RaftLog implements RaftStore {
         writes.addWrite(() -> storage.writeHardState(newState));
     }
 
+    /** Returns the members in effect, which are those of the last change even if it is not committed. */
+    Membership getMembership() {
+        return memberships.lastEntry().getValue();
+    }
+
+    /** Returns the members after the entry at {@code index}, which is not before the snapshot. */
+    Membership getMembership(long index) {
+        return requireNonNull(memberships.floorEntry(index)).getValue();
+    }
+
+    /** Records the founders, which an empty disk has only guessed. */
+    void setFounders(List<String> founders) {
+        if (!founders.equals(hardState.founders())) {
+            setHardState(hardState.withFounders(founders));
+        }
+        memberships.replace(0L, Membership.fromFounders(founders));
+    }
+
+    private void addMembership(@Nullable Membership membership) {
+        if (membership != null) {
+            memberships.put(membership.index(), membership);
+        }
+    }
+
     StoredState getState() {
         return new StoredState(hardState, snapshot, entries);
     }
@@ -118,10 +154,12 @@ final class RaftLog implements RaftStore {
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
     CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
         LogPosition position = new LogPosition(getEntry(index).term(), index);
+        Membership membership = getMembership(index);
         pendingSnapshot = host.isStateRecoverable()
                 ? CompletableFuture.supplyAsync(
-                        () -> storeRecoverableSnapshot(new Snapshot(position, state.get())), snapshotExecutor)
-                : storeInBackground(position, state, Function.identity());
+                        () -> storeRecoverableSnapshot(new Snapshot(position, state.get(), membership)),
+                        snapshotExecutor)
+                : storeInBackground(position, membership, state, Function.identity());
         pendingLog = null;
         latestSnapshotPosition = position;
         return pendingSnapshot.thenApply(Snapshot::state);
@@ -129,10 +167,10 @@ final class RaftLog implements RaftStore {
 
     /** Durably replaces the stored snapshot, and then applies {@code continuation} on the same background thread. */
     <T> CompletableFuture<T> storeInBackground(
-            LogPosition position, Supplier<byte[]> state, Function<Snapshot, T> continuation) {
+            LogPosition position, Membership membership, Supplier<byte[]> state, Function<Snapshot, T> continuation) {
         StoredState replacedState = copyState();
         return CompletableFuture.supplyAsync(
-                () -> continuation.apply(storeSnapshot(new Snapshot(position, state.get()), replacedState)),
+                () -> continuation.apply(storeSnapshot(new Snapshot(position, state.get(), membership), replacedState)),
                 snapshotExecutor);
     }
 
@@ -154,9 +192,11 @@ final class RaftLog implements RaftStore {
     }
 
     /** Durably replaces the log with a received snapshot, which {@link #storeInBackground} has stored. */
-    void installSnapshot(long index, byte[] state) {
+    void installSnapshot(long index, byte[] state, Membership membership) {
         if (index > snapshot.position().index()) {
-            adoptSnapshot(new Snapshot(new LogPosition(lastChunkTerm, index), state), entries.size());
+            memberships.clear();
+            addMembership(membership);
+            adoptSnapshot(new Snapshot(new LogPosition(lastChunkTerm, index), state, membership), entries.size());
         }
     }
 
@@ -254,7 +294,12 @@ final class RaftLog implements RaftStore {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
-        setHardState(hardState.withVote(state.getTerm(), MemberEndpoint.getIndex(state.getVotedFor())));
+        RaftEndpoint candidate = state.getVotedFor();
+        setHardState(hardState.withVote(
+                state.getTerm(),
+                candidate == null
+                        ? HardState.NO_MEMBER
+                        : getMembership().findId(MemberEndpoint.getAddress(candidate))));
         flush();
     }
 
@@ -264,12 +309,14 @@ final class RaftLog implements RaftStore {
         long firstIndex = logEntries.getFirst().getIndex();
         writes.addWrite(() -> storage.writeEntries(firstIndex, newEntries));
         entries.addAll(newEntries);
+        newEntries.forEach(entry -> addMembership(entry.membership()));
         appendedBytes += countBytes(newEntries);
     }
 
     @Override
     public void truncateLogEntriesFrom(long firstIndex) {
         entries.subList(countEntriesUpTo(firstIndex - 1), entries.size()).clear();
+        memberships.tailMap(firstIndex).clear();
         writes.addWrite(() -> storage.writeEntries(firstIndex, List.of()));
     }
 
@@ -285,7 +332,7 @@ final class RaftLog implements RaftStore {
         lastChunkTerm = chunk.getTerm();
     }
 
-    // Snapshots are stored whole by the methods above, and the members come from the configuration.
+    // Snapshots are stored whole by the methods above, and the members are part of the entries.
 
     @Override
     public void deleteSnapshotChunks(long index, int chunkCount) {}

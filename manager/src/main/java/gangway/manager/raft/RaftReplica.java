@@ -2,6 +2,10 @@ package gangway.manager.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import gangway.manager.raft.Membership.Role;
+import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
 import gangway.manager.raft.PeerMessage.ElectionRequest;
@@ -9,11 +13,16 @@ import gangway.manager.raft.PeerMessage.PriorityReport;
 import gangway.manager.raft.PeerMessage.Probe;
 import gangway.manager.raft.PeerMessage.ProbeReply;
 import gangway.manager.raft.PeerMessage.SnapshotTransfer;
+import gangway.manager.raft.PeerMessage.StopNotice;
 import gangway.manager.raft.PeerMessage.Vote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +52,8 @@ public final class RaftReplica {
 
     /** What a member is doing. */
     public enum Status {
+        /** The group does not list it. It joins once the leader has added it. */
+        NOT_MEMBER,
         /** Too few other members have replied since it started. */
         AWAITING_MEMBERS,
         /** A majority of the disks are empty or damaged. Only forced recovery helps. */
@@ -58,6 +69,7 @@ public final class RaftReplica {
     private final RaftHost host;
     private final ClusterIdentity identity;
     private final LeadershipTransfer transfer;
+    private final PeerDirectory peers;
     private final Random random;
     private final long startMillis;
     private final long incarnation;
@@ -85,6 +97,12 @@ public final class RaftReplica {
     private boolean isDiskStalled;
     private boolean isRejoinDurable;
 
+    /** Exists with {@link #driver}. */
+    private @Nullable MembershipChanges changes;
+
+    /** After its {@link StopNotice}, this member must promise nothing more. */
+    private boolean isStopped;
+
     public RaftReplica(
             ReplicaConfig config,
             StoredState state,
@@ -96,17 +114,20 @@ public final class RaftReplica {
         this.config = config;
         this.host = host;
         this.random = random;
-        // A lone member commits as soon as its flush returns.
-        log = new RaftLog(state, storage, host, snapshotExecutor, /* isSynchronous= */ config.memberCount() == 1);
-        identity = new ClusterIdentity(config.memberCount(), log, host);
-        transfer = new LeadershipTransfer(config.memberCount());
+        log = new RaftLog(config, state, storage, host, snapshotExecutor);
+        identity = new ClusterIdentity(log, host);
+        transfer = new LeadershipTransfer();
         incarnation = random.nextLong();
         nextNonce = incarnation;
-        rejoin = new Rejoin(config.memberCount(), this::createNonce);
-        votes = new VoteConfirmation(0, config.memberCount(), this::createNonce);
+        peers = new PeerDirectory(incarnation);
+        rejoin = new Rejoin(config, log.getMembership(), log.getLastPosition(), this::createNonce);
+        votes = createVoteConfirmation(0);
         storedSnapshot = state.snapshot().position().index() == 0
                 ? null
-                : SnapshotContents.decodeState(state.snapshot().state(), host);
+                : SnapshotContents.decodeState(
+                        state.snapshot().state(),
+                        log.getMembership(state.snapshot().position().index()),
+                        host);
         startMillis = nowMillis;
         nextProbeMillis = nowMillis;
     }
@@ -116,21 +137,88 @@ public final class RaftReplica {
             if (requiredPosition != null) {
                 return Status.CATCHING_UP;
             }
+            if (!rejoin.isMember()) {
+                return Status.NOT_MEMBER;
+            }
             return rejoin.hasAllReplies() ? Status.QUORUM_LOST : Status.AWAITING_MEMBERS;
         }
         if (!isRejoinDurable || hasUnappliedEntries()) {
             return Status.CATCHING_UP;
         }
-        if (driver == null || driver.getLeader() == HardState.NO_MEMBER) {
+        if (driver == null || driver.getLeader() == null) {
             return Status.AWAITING_LEADER;
         }
-        return driver.getLeader() == config.self() ? Status.LEADING : Status.FOLLOWING;
+        return driver.isLeader() ? Status.LEADING : Status.FOLLOWING;
     }
 
     public ReplicationProgress getReplicationProgress() {
-        return driver == null
-                ? new ReplicationProgress(0, Collections.nCopies(config.memberCount(), 0L))
-                : driver.getReplicationProgress();
+        return driver == null ? new ReplicationProgress(0, Map.of()) : driver.getReplicationProgress();
+    }
+
+    /** Returns the latest members that are known to be committed or, while this member is passive, those that it asks. */
+    public Membership getMembership() {
+        return driver == null ? requireNonNull(rejoin).getMembership() : driver.getCommittedMembership();
+    }
+
+    public int getGeneration() {
+        return log.getHardState().generation();
+    }
+
+    /** See {@link MembershipChanges#requestAddition}. */
+    public Outcome requestAddition(String address, long nowMillis) {
+        return findChanges()
+                .map(leader -> leader.requestAddition(address, nowMillis))
+                .orElse(Outcome.NOT_LEADER);
+    }
+
+    /** See {@link MembershipChanges#requestRemoval}. */
+    public Outcome requestRemoval(String address, long nowMillis) {
+        return findChanges()
+                .map(leader -> leader.requestRemoval(address, nowMillis))
+                .orElse(Outcome.NOT_LEADER);
+    }
+
+    /** Returns whether this member leads and is handing over. */
+    public boolean handOver(long nowMillis) {
+        return findChanges().map(leader -> leader.handOver(nowMillis)).orElse(false);
+    }
+
+    /** Returns nothing unless this member leads. */
+    private Optional<MembershipChanges> findChanges() {
+        return getStatus() == Status.LEADING ? Optional.ofNullable(changes) : Optional.empty();
+    }
+
+    private void proposePendingChange() {
+        if (changes != null) {
+            changes.proposePendingChange(canAppend());
+        }
+    }
+
+    /**
+     * Makes this member passive for good. In a group of three, it first tells one other voter where its log ends. Every later start
+     * needs that voter's reply, so the voter knows whether the next one is the first, which can then do without the third.
+     *
+     * @return completes with the voters that may have got a last packet, once the host has that packet
+     */
+    public CompletableFuture<List<String>> stop(long nowMillis) {
+        Membership membership = log.getMembership();
+        List<String> witnesses = peers.listResponsive(nowMillis).stream()
+                .filter(membership::isVoter)
+                .toList();
+        if (!isStopped
+                && rejoin == null
+                && membership.equals(getMembership())
+                && membership.listVoters().size() == 3
+                && membership.isVoter(config.self())
+                && !witnesses.isEmpty()) {
+            String witness = witnesses.getFirst();
+            sendMessage(
+                    new StopNotice(getTerm(), log.getLastPosition(), membership, peers.getOwnEpoch(witness)), witness);
+        }
+        isStopped = true;
+        CompletableFuture<List<String>> sent = new CompletableFuture<>();
+        log.runWhenDurable(() -> sent.complete(witnesses));
+        return sent;
     }
 
     public boolean hasUnappliedEntries() {
@@ -139,9 +227,14 @@ public final class RaftReplica {
 
     /** Returns whether this member leads and has no uncommitted entry. */
     public boolean isReadyToPropose() {
+        return changes != null && !changes.hasPendingChange() && canAppend();
+    }
+
+    private boolean canAppend() {
         return driver != null
+                && !isStopped
                 && !isDiskStalled
-                && transfer.getSuccessor() == HardState.NO_MEMBER
+                && transfer.getSuccessor() == null
                 && driver.isReadyToPropose();
     }
 
@@ -167,8 +260,9 @@ public final class RaftReplica {
         writeStartMillis = Long.MAX_VALUE;
         isDiskStalled = false;
         log.finishWrite();
-        if (driver != null) {
+        if (driver != null && !isStopped) {
             driver.deliverAcknowledgments();
+            proposePendingChange();
         }
     }
 
@@ -183,7 +277,7 @@ public final class RaftReplica {
     public void onTick(long nowMillis) {
         isDiskStalled = writeStartMillis <= nowMillis - STALLED_WRITE_MILLIS;
         applyNextEntries();
-        if (writeStartMillis <= nowMillis - SLOW_WRITE_MILLIS) {
+        if (isStopped || writeStartMillis <= nowMillis - SLOW_WRITE_MILLIS) {
             return;
         }
         if (rejoin != null && nowMillis >= nextProbeMillis) {
@@ -191,21 +285,27 @@ public final class RaftReplica {
             advanceRejoin(nowMillis);
         }
         if (driver != null) {
-            driver.advanceTime(nowMillis);
+            // MicroRaft would elect a lone voter that is still replaying the start of the log.
+            if (rejoin == null || !log.getMembership().isOnlyVoter(config.self())) {
+                driver.advanceTime(nowMillis);
+            }
             log.finishCompaction();
             driver.compactLog(config.compactionBytes());
             advanceTransfer(driver, nowMillis);
+            proposePendingChange();
         }
     }
 
     private void advanceTransfer(MicroRaftDriver currentDriver, long nowMillis) {
         transfer.onTick(getTerm(), nowMillis);
-        int successor = transfer.getSuccessor();
+        String successor = transfer.getSuccessor();
         Status status = getStatus();
-        if (status == Status.LEADING && successor != HardState.NO_MEMBER && currentDriver.isCaughtUp(successor)) {
+        if (status == Status.LEADING && successor != null && currentDriver.getLag(successor) == 0) {
             sendMessage(new ElectionRequest(getTerm(), log.getLastPosition()), successor);
+        } else if (status == Status.FOLLOWING && !log.getMembership().isVoter(config.self())) {
+            sendMessage(new PeerMessage.CatchUpReport(getTerm()), requireNonNull(currentDriver.getLeader()));
         } else if (status == Status.FOLLOWING && transfer.tryStartReport(nowMillis)) {
-            sendMessage(transfer.createReport(getTerm(), nowMillis), currentDriver.getLeader());
+            sendMessage(transfer.createReport(getTerm(), nowMillis), requireNonNull(currentDriver.getLeader()));
         }
     }
 
@@ -223,18 +323,22 @@ public final class RaftReplica {
         }
     }
 
-    public void onConnectionLost(int member) {
+    public void onConnectionLost(String member) {
         if (driver != null) {
             driver.suspectMember(member);
         }
     }
 
-    public void onPacket(int sender, RaftPacket packet, long nowMillis) {
+    public void onPacket(String sender, RaftPacket packet, long nowMillis) {
+        if (isStopped || sender.equals(config.self())) {
+            return;
+        }
+
         boolean isSameCluster = !identity.isForeign(sender, packet.clusterId());
         if (driver == null) {
             identity.discardUnrelatedLog(packet.clusterId());
         }
-        if (isSameCluster && packet.generation() > log.getHardState().generation()) {
+        if (isSameCluster && packet.generation() > getGeneration() && isKnownAddress(sender)) {
             if (log.getLastPosition().index() > 0 || driver != null) {
                 host.onGroupReplaced();
                 return;
@@ -242,8 +346,10 @@ public final class RaftReplica {
             log.setHardState(log.getHardState().withGeneration(packet.generation()));
         }
         if (isSameCluster && packet.generation() == log.getHardState().generation()) {
+            peers.recordPacket(sender, packet, nowMillis);
             handleMessage(sender, packet.incarnation(), packet.message(), nowMillis);
             advanceRejoin(nowMillis);
+            proposePendingChange();
         }
         if (packet.message() instanceof Probe probe) {
             sendMessage(
@@ -251,12 +357,18 @@ public final class RaftReplica {
                             getTerm(),
                             probe.nonce(),
                             log.getLastPosition(),
-                            log.getHardState().diskStatus()),
+                            log.getHardState().diskStatus(),
+                            log.getMembership(),
+                            packet.generation() == getGeneration() ? peers.findStopNotice(sender) : null),
                     sender);
         }
     }
 
-    private void handleMessage(int sender, long senderIncarnation, PeerMessage message, long nowMillis) {
+    private boolean isKnownAddress(String address) {
+        return config.seeds().contains(address) || log.getMembership().getRole(address) != Role.NONE;
+    }
+
+    private void handleMessage(String sender, long senderIncarnation, PeerMessage message, long nowMillis) {
         switch (message) {
             case Probe probe -> {
                 adoptTerm(probe.term());
@@ -276,15 +388,35 @@ public final class RaftReplica {
             }
             case Vote vote
             when vote.isGranted() && !vote.isPreVote() -> {
-                if (vote.term() == getTerm() && isAwaitingLeader()) {
+                if (vote.term() == getTerm()
+                        && isAwaitingLeader()
+                        && log.getMembership().isVoter(sender)) {
                     addVote(sender, senderIncarnation, nowMillis);
                 }
             }
             case PriorityReport report -> {
-                if (report.term() == getTerm() && getStatus() == Status.LEADING) {
+                if (report.term() == getTerm()
+                        && getStatus() == Status.LEADING
+                        && log.getMembership().isVoter(sender)) {
                     transfer.addReport(sender, report, nowMillis);
                 }
             }
+            case PeerMessage.CatchUpReport report ->
+                findChanges().ifPresent(leader -> leader.onCatchUpReport(sender, report));
+            case StopNotice notice -> {
+                if (rejoin == null) {
+                    adoptTerm(notice.term());
+                    peers.addStopNotice(sender, notice);
+                }
+            }
+            case PeerMessage.Removal removal -> {
+                if (removal.membership().index() > log.getMembership().index() && driver != null) {
+                    host.onRemoved();
+                }
+            }
+            case Candidacy _
+            when findChanges().filter(leader -> leader.isRemoved(sender)).isPresent() ->
+                requireNonNull(changes).sendRemoval(sender);
             case Vote vote when vote.isPreVote() && nowMillis < confirmationEndMillis -> {}
             default -> {
                 if (driver != null && requiredPosition != null && isAdmissible(message, requiredPosition)) {
@@ -298,14 +430,20 @@ public final class RaftReplica {
         }
     }
 
-    private void addVote(int voter, long voterIncarnation, long nowMillis) {
+    private VoteConfirmation createVoteConfirmation(int term) {
+        return new VoteConfirmation(term, log.getMembership().listVoters().size(), this::createNonce);
+    }
+
+    private void addVote(String voter, long voterIncarnation, long nowMillis) {
         if (votes.getTerm() != getTerm()) {
-            votes = new VoteConfirmation(getTerm(), config.memberCount(), this::createNonce);
+            votes = createVoteConfirmation(getTerm());
         }
         ProbeRound round = votes.addVote(voter, voterIncarnation);
         if (round != null) {
             confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
-            broadcastMessage(new Probe(getTerm(), round.getNonce(), /* hasMajority= */ true));
+            broadcastMessage(
+                    new Probe(getTerm(), round.getNonce(), /* hasMajority= */ true),
+                    log.getMembership().listVoters());
         }
         deliverConfirmedVotes();
     }
@@ -313,22 +451,27 @@ public final class RaftReplica {
     /** No other path passes a granted vote to MicroRaft. */
     private void deliverConfirmedVotes() {
         if (votes.getTerm() == getTerm() && isAwaitingLeader()) {
-            for (int voter : votes.listConfirmedVoters()) {
+            for (String voter : votes.listConfirmedVoters()) {
                 requireNonNull(driver).handleMessage(voter, new Vote(votes.getTerm(), false, true));
             }
         }
     }
 
     private boolean isAwaitingLeader() {
-        return rejoin == null && driver != null && driver.getLeader() == HardState.NO_MEMBER;
+        return canCampaign() && driver != null && driver.getLeader() == null;
+    }
+
+    /** MicroRaft would count the own vote of a member that is no voter. */
+    private boolean canCampaign() {
+        return rejoin == null && log.getMembership().isVoter(config.self());
     }
 
     /** MicroRaft would count the pre-votes of an earlier term, and depose a leader for them. */
     private boolean isAdmissible(PeerMessage message, LogPosition minimumPosition) {
         return switch (message) {
             case Candidacy candidacy -> candidacy.lastPosition().isAtLeast(minimumPosition);
-            case Vote vote -> rejoin == null && (!vote.isPreVote() || vote.term() == getTerm() + 1);
-            case ElectionRequest _ -> rejoin == null;
+            case Vote vote -> canCampaign() && (!vote.isPreVote() || vote.term() == getTerm() + 1);
+            case ElectionRequest _ -> canCampaign();
             case Append _ -> !isDiskStalled;
             default -> true;
         };
@@ -340,16 +483,18 @@ public final class RaftReplica {
             adoptTerm(currentRejoin.startFencing(getTerm()));
         }
         nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
-        broadcastMessage(new Probe(getTerm(), round.getNonce(), /* hasMajority= */ false));
+        broadcastMessage(
+                new Probe(getTerm(), round.getNonce(), /* hasMajority= */ false),
+                Sets.union(currentRejoin.listContacts(), ImmutableSet.copyOf(peers.listResponsive(nowMillis))));
     }
 
     private long createNonce() {
         return nextNonce++;
     }
 
-    private void broadcastMessage(PeerMessage message) {
-        for (int member = 0; member < config.memberCount(); member++) {
-            if (member != config.self()) {
+    private void broadcastMessage(PeerMessage message, Collection<String> members) {
+        for (String member : members) {
+            if (!member.equals(config.self())) {
                 sendMessage(message, member);
             }
         }
@@ -361,12 +506,13 @@ public final class RaftReplica {
         }
         LogPosition position = rejoin.findRequiredPosition(log.getHardState().diskStatus(), log.getLastPosition());
         // The position of an earlier round stays valid while a new round lacks replies.
-        if (position != null || rejoin.hasAllReplies()) {
+        if (position != null || (rejoin.isMember() && rejoin.hasAllReplies())) {
             requiredPosition = position;
         }
         if (requiredPosition == null) {
             return;
         }
+        Membership membership = rejoin.getMembership();
         if (log.getLastPosition().isAtLeast(requiredPosition)) {
             rejoin = null;
             requiredPosition = LogPosition.START;
@@ -376,9 +522,18 @@ public final class RaftReplica {
             log.runWhenDurable(() -> isRejoinDurable = true);
         }
         if (driver == null) {
-            // This member may have voted in the current term, so it gives no other member its vote.
-            log.setHardState(log.getHardState().withVote(getTerm(), config.self()));
-            driver = new MicroRaftDriver(config, log, storedSnapshot, host, this::sendMessage, random, nowMillis);
+            log.setFounders(membership.listFounders());
+            host.setMemberId(membership.findId(config.self()));
+            driver = new MicroRaftDriver(
+                    config,
+                    log,
+                    storedSnapshot,
+                    /* isCatchingUp= */ rejoin != null,
+                    host,
+                    this::sendMessage,
+                    random,
+                    nowMillis);
+            changes = new MembershipChanges(config.self(), log, driver, peers, transfer, this::sendMessage);
             storedSnapshot = null;
         }
     }
@@ -392,9 +547,9 @@ public final class RaftReplica {
     }
 
     /** A leader's messages promise nothing about its disk. All others wait for the writes before them. */
-    private void sendMessage(PeerMessage message, int member) {
-        RaftPacket packet =
-                new RaftPacket(identity.getClusterId(), log.getHardState().generation(), incarnation, message);
+    private void sendMessage(PeerMessage message, String member) {
+        RaftPacket packet = new RaftPacket(
+                identity.getClusterId(), log.getHardState().generation(), incarnation, message, peers.getEpoch(member));
         if (message instanceof Append || message instanceof SnapshotTransfer) {
             host.sendPacket(member, packet);
         } else {

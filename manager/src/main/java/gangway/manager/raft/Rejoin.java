@@ -1,10 +1,15 @@
 package gangway.manager.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import gangway.manager.raft.PeerMessage.ProbeReply;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -14,24 +19,45 @@ import org.jspecify.annotations.Nullable;
  * Bounds what a restarted member may have promised before, from the other members' replies instead of its own disk. The
  * replies are those of one {@link ProbeRound}.
  *
- * <p>A majority of the others report at least the term of every leader so far; see {@link VoteConfirmation}. If all others
- * reply, they also report every entry that such a leader can commit with an earlier acknowledgment of this member.
- * Otherwise an absent leader may still be about to count one. The member then <em>fences</em> it: it moves a majority of
- * the others to the next term, after which they acknowledge nothing to that leader.
+ * <p>The voters to ask are those of the longest log that the member has heard of, since its own may be outdated. More than half
+ * as many as there are voters report at least the term of every leader so far; see {@link VoteConfirmation}. They intersect every majority of
+ * that membership and of the next one. If all others reply, they also report every entry that such a leader can commit with an earlier
+ * acknowledgment of this member. Otherwise an absent leader may still be about to count one. The member then <em>fences</em> it: it
+ * moves those voters to the next term, after which they acknowledge nothing to that leader.
  */
 final class Rejoin {
     private static final int NOT_FENCED = Integer.MAX_VALUE;
 
-    private final int memberCount;
+    private final String self;
+    private final List<String> seeds;
     private final LongSupplier nonces;
-    private final Map<Integer, Long> incarnationsByMember = new TreeMap<>();
+    private final Map<String, Long> incarnationsByMember = new TreeMap<>();
     private ProbeRound round;
     private int fenceTerm = NOT_FENCED;
+    private Membership membership;
 
-    Rejoin(int memberCount, LongSupplier nonces) {
-        this.memberCount = memberCount;
+    /** The end of the log that has {@link #membership}. */
+    private LogPosition membershipPosition;
+
+    Rejoin(ReplicaConfig config, Membership ownMembership, LogPosition ownPosition, LongSupplier nonces) {
+        self = config.self();
+        seeds = config.seeds();
+        membership = ownMembership;
+        membershipPosition = ownPosition;
         this.nonces = nonces;
         round = new ProbeRound(nonces.getAsLong(), incarnationsByMember);
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    /** Returns the seeds and the members, which may include this one. */
+    Set<String> listContacts() {
+        return ImmutableSet.<String>builder()
+                .addAll(membership.listAddresses())
+                .addAll(seeds)
+                .build();
     }
 
     /** Returns the round in which to probe, which is a new one if an unknown incarnation has replied. */
@@ -42,8 +68,20 @@ final class Rejoin {
         return round;
     }
 
-    void addReply(int member, long incarnation, ProbeReply reply) {
-        if (reply.nonce() == round.getNonce()) {
+    void addReply(String member, long incarnation, ProbeReply reply) {
+        if (reply.nonce() != round.getNonce()) {
+            return;
+        }
+        if (reply.lastPosition().index() > 0 && reply.lastPosition().isAtLeast(membershipPosition)) {
+            if (!reply.membership().listVoters().equals(membership.listVoters())) {
+                // The fence was above the terms of other voters.
+                fenceTerm = NOT_FENCED;
+            }
+            membership = reply.membership();
+            membershipPosition = reply.lastPosition();
+        }
+        // Founders that disagree on their list must not form a group.
+        if (membershipPosition.index() > 0 || reply.membership().equals(membership)) {
             incarnationsByMember.put(member, incarnation);
             round.addReply(member, incarnation, reply);
         }
@@ -51,12 +89,13 @@ final class Rejoin {
 
     /** Returns whether a new round, unlike the current one, could get replies from all members. */
     boolean isNewRoundDue() {
-        return incarnationsByMember.size() == memberCount - 1 && !round.hasIncarnations(incarnationsByMember);
+        return incarnationsByMember.keySet().containsAll(listExpectedMembers())
+                && !round.hasIncarnations(incarnationsByMember);
     }
 
     /** Returns whether fencing would let the member continue without the replies that are missing. */
     boolean canFence() {
-        return fenceTerm == NOT_FENCED && !hasAllReplies() && hasMajorityOfOthers(0);
+        return fenceTerm == NOT_FENCED && isMember() && !hasAllReplies() && hasEnoughReplies(0);
     }
 
     /** Returns the term that the member must adopt and then probe with. */
@@ -71,36 +110,67 @@ final class Rejoin {
      */
     @Nullable
     LogPosition findRequiredPosition(DiskStatus ownStatus, LogPosition ownPosition) {
-        LogPosition highestPosition = listReplies().stream()
+        if (!isMember()) {
+            return null;
+        }
+        List<ProbeReply> replies = listVoterReplies();
+        LogPosition highestPosition = replies.stream()
                 .map(ProbeReply::lastPosition)
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.START);
         if (!hasAllReplies()) {
-            return hasMajorityOfOthers(fenceTerm) ? highestPosition : null;
+            return hasEnoughReplies(fenceTerm) ? highestPosition : findStopPosition(replies);
         }
         List<DiskStatus> statuses = Stream.concat(
-                        Stream.of(ownStatus), listReplies().stream().map(ProbeReply::diskStatus))
+                        membership.isVoter(self) ? Stream.of(ownStatus) : Stream.of(),
+                        replies.stream().map(ProbeReply::diskStatus))
                 .toList();
         boolean isNewGroup =
-                highestPosition.index() == 0 && ownPosition.index() == 0 && !statuses.contains(DiskStatus.DAMAGED);
+                membershipPosition.index() == 0 && ownPosition.index() == 0 && !statuses.contains(DiskStatus.DAMAGED);
         boolean isQuorumLost =
-                statuses.stream().filter(DiskStatus::isIncomplete).count() > memberCount / 2;
+                statuses.stream().filter(DiskStatus::isIncomplete).count() > statuses.size() / 2;
         return isNewGroup || !isQuorumLost || statuses.contains(DiskStatus.RECOVERY_SOURCE) ? highestPosition : null;
     }
 
-    boolean hasAllReplies() {
-        return listReplies().size() == memberCount - 1;
+    boolean isMember() {
+        return membership.getRole(self) != Membership.Role.NONE;
     }
 
-    private boolean hasMajorityOfOthers(int minimumTerm) {
-        long replyCount = listReplies().stream()
+    boolean hasAllReplies() {
+        return round.getRepliesByMember().keySet().containsAll(listExpectedMembers());
+    }
+
+    /** In a group of one or two, this member and a learner could be the whole majority of the next membership. */
+    private List<String> listExpectedMembers() {
+        List<String> voters = membership.listVoters();
+        Collection<String> members =
+                voters.size() < MembershipChanges.MIN_REMAINING_VOTER_COUNT && voters.contains(self)
+                        ? listContacts()
+                        : voters;
+        return members.stream().filter(member -> !member.equals(self)).toList();
+    }
+
+    /** Returns where the log of the previous incarnation ended, if that one stopped as planned and told a voter. */
+    private @Nullable LogPosition findStopPosition(List<ProbeReply> replies) {
+        return replies.stream()
+                .map(ProbeReply::stopNotice)
+                .filter(notice -> notice != null && notice.membership().equals(membership))
+                .map(notice -> requireNonNull(notice).lastPosition())
+                .findAny()
+                .orElse(null);
+    }
+
+    private boolean hasEnoughReplies(int minimumTerm) {
+        long replyCount = listVoterReplies().stream()
                 .filter(reply ->
                         reply.term() >= minimumTerm && !reply.diskStatus().isIncomplete())
                 .count();
-        return replyCount > (memberCount - 1) / 2;
+        return replyCount > membership.listVoters().size() / 2;
     }
 
-    private Collection<ProbeReply> listReplies() {
-        return round.getRepliesByMember().values();
+    /** A longer log of another member could never be elected, so it sets no required position. */
+    private List<ProbeReply> listVoterReplies() {
+        return List.copyOf(
+                Maps.filterKeys(round.getRepliesByMember(), membership::isVoter).values());
     }
 }

@@ -1,12 +1,21 @@
 package gangway.manager.raft;
 
+import java.util.List;
+
 /**
- * A member's view of its group.
+ * A member's settings.
  *
- * @param memberCount odd or 2, because in other groups MicroRaft commits without a majority, which {@link Rejoin} needs
+ * @param self this member's address
+ * @param founders the members before the first change, unless the log or another member knows better
+ * @param seeds further addresses to ask for the current members
  * @param maxMessageBytes the payload size at which a message takes no further entries, and the size of a snapshot chunk
  * @param snapshotInterval a snapshot is taken at each multiple of this index
  * @param compactionBytes the log size above which a snapshot is taken early, unless the last snapshot is larger
  */
 public record ReplicaConfig(
-        int memberCount, int self, int maxMessageBytes, int snapshotInterval, long compactionBytes) {}
+        String self,
+        List<String> founders,
+        List<String> seeds,
+        int maxMessageBytes,
+        int snapshotInterval,
+        long compactionBytes) {}

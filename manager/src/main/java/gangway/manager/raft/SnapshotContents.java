@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param restoreAction the result of {@link RaftHost#prepareRestore}, or null for a snapshot that this member took
  */
 record SnapshotContents(
-        CompletableFuture<byte[]> state, @Nullable Runnable restoreAction) {
-    static SnapshotContents decodeState(byte[] state, RaftHost host) {
-        return new SnapshotContents(CompletableFuture.completedFuture(state), host.prepareRestore(state));
+        CompletableFuture<byte[]> state,
+        Membership membership,
+        @Nullable Runnable restoreAction) {
+    static SnapshotContents decodeState(byte[] state, Membership membership, RaftHost host) {
+        return new SnapshotContents(CompletableFuture.completedFuture(state), membership, host.prepareRestore(state));
     }
 }

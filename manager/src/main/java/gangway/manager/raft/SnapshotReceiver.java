@@ -42,8 +42,9 @@ final class SnapshotReceiver {
             if (transfer.isLast()) {
                 contents = log.storeInBackground(
                         position,
+                        transfer.membership(),
                         () -> Bytes.concat(chunks.toArray(byte[][]::new)),
-                        snapshot -> SnapshotContents.decodeState(snapshot.state(), host));
+                        snapshot -> SnapshotContents.decodeState(snapshot.state(), transfer.membership(), host));
             }
         }
         return contents != null && contents.isDone() ? contents.join() : null;

@@ -19,12 +19,12 @@ final class VoteConfirmation {
     private final int requiredVoterCount;
 
     private final LongSupplier nonces;
-    private final Map<Integer, Long> incarnationsByVoter = new TreeMap<>();
+    private final Map<String, Long> incarnationsByVoter = new TreeMap<>();
     private @Nullable ProbeRound round;
 
-    VoteConfirmation(int term, int memberCount, LongSupplier nonces) {
+    VoteConfirmation(int term, int voterCount, LongSupplier nonces) {
         this.term = term;
-        requiredVoterCount = memberCount / 2;
+        requiredVoterCount = voterCount / 2;
         this.nonces = nonces;
     }
 
@@ -34,7 +34,7 @@ final class VoteConfirmation {
 
     /** Returns a round whose probes the caller must send, or null if this vote starts none. */
     @Nullable
-    ProbeRound addVote(int voter, long incarnation) {
+    ProbeRound addVote(String voter, long incarnation) {
         incarnationsByVoter.put(voter, incarnation);
         if (requiredVoterCount == 1
                 || incarnationsByVoter.size() < requiredVoterCount
@@ -45,14 +45,14 @@ final class VoteConfirmation {
         return round;
     }
 
-    void addReply(int voter, long incarnation, ProbeReply reply) {
+    void addReply(String voter, long incarnation, ProbeReply reply) {
         if (round != null) {
             round.addReply(voter, incarnation, reply);
         }
     }
 
     /** Returns enough voters to win the election, or none. */
-    Set<Integer> listConfirmedVoters() {
+    Set<String> listConfirmedVoters() {
         if (requiredVoterCount == 1) {
             // The candidate held its own vote at the instant of the other.
             return incarnationsByVoter.keySet();

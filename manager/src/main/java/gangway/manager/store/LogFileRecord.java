@@ -12,7 +12,7 @@ sealed interface LogFileRecord {
     record Block(List<LogFileRecord> records) {}
 
     /**
-     * The first record: the group's addresses, the position that the first entry follows, and a random id of this file.
+     * The first record: the group's addresses at the writer's start, the position that the first entry follows, and a random id of this file.
      *
      * @param self the writer's index in {@code members}; null if forced recovery or an earlier release wrote the file
      */

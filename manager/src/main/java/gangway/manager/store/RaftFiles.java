@@ -7,6 +7,7 @@ import gangway.columnar.DiskFiles;
 import gangway.manager.raft.DiskStatus;
 import gangway.manager.raft.HardState;
 import gangway.manager.raft.LogPosition;
+import gangway.manager.raft.Membership;
 import gangway.manager.raft.RaftEntry;
 import gangway.manager.raft.RaftStorage;
 import gangway.manager.raft.Snapshot;
@@ -46,7 +47,12 @@ public final class RaftFiles implements RaftStorage, Closeable {
      * @param members the addresses of the group that wrote it, or none if the log is missing
      * @param self the writer's index in {@code members}, if the log records it
      */
-    public record Contents(List<String> members, @Nullable Integer self, StoredState state) {}
+    public record Contents(List<String> members, @Nullable Integer self, StoredState state) {
+        /** Returns the members after the last entry. Requires a log. */
+        public Membership findMembership() {
+            return state.findMembership(members);
+        }
+    }
 
     /** A log file that is not installed yet. */
     private record NextLog(Header header, List<RaftEntry> entries, BlockFile file) {}
@@ -55,8 +61,8 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private final Path lengthFile;
     private final Path snapshotFile;
     private final Path recoveryLogFile;
-    private final List<String> members;
-    private final @Nullable Integer self;
+    private volatile List<String> members;
+    private volatile @Nullable Integer self;
     private final List<LogFileRecord> unflushedRecords = new ArrayList<>();
     private final AtomicReference<@Nullable NextLog> preparedLog = new AtomicReference<>();
     /** Keeps {@link #prepareLog} from overwriting the file that {@link #replaceLog} has yet to rename. */
@@ -78,6 +84,12 @@ public final class RaftFiles implements RaftStorage, Closeable {
         recoveryLogFile = directory.resolve("log.recovery");
         this.members = members;
         this.self = self;
+    }
+
+    /** Replaces what the constructor was given. */
+    public void setMembers(List<String> newMembers, @Nullable Integer newSelf) {
+        members = newMembers;
+        self = newSelf;
     }
 
     /** Reads the files. If they are damaged, it returns the usable part with {@link DiskStatus#DAMAGED}. */
@@ -123,7 +135,9 @@ public final class RaftFiles implements RaftStorage, Closeable {
 
     /** Records that the stored log lacks committed entries, so that it no longer counts toward a majority of intact logs. */
     public void markDamaged() throws IOException {
-        StoredState state = readContents().state();
+        Contents contents = readContents();
+        setMembers(contents.members(), contents.self());
+        StoredState state = contents.state();
         copyDamagedFiles();
         replaceLog(
                 state.hardState().withDiskStatus(DiskStatus.DAMAGED),

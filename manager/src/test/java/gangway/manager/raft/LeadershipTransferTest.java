@@ -121,7 +121,7 @@ final class LeadershipTransferTest {
         Member successor = followers.getFirst();
         successor.crash();
         RaftPacket report = new RaftPacket(
-                0, 0, 0, new PeerMessage.PriorityReport(leader.lastSentMessage.term(), Long.MAX_VALUE, false));
+                0, 0, 0, new PeerMessage.PriorityReport(leader.lastSentMessage.term(), Long.MAX_VALUE, false), 0);
         int committedCount = 0;
         for (int count = 0; count < 100; count++) {
             leader.receivePacket(successor.index, report);

@@ -47,7 +47,7 @@ final class RaftReplicaTest {
 
     @Test
     @ExpectedToFail(
-            value = "KC5: a restarted member of three waits for both others",
+            value = "KC5: after a crash, a member of three waits for both others",
             withExceptions = AssertionError.class)
     void commitsAfterARestartWithAnIntactDiskWhileOneOfThreeIsDown() {
         startGroup(3);

@@ -57,7 +57,7 @@ final class RejoinTest {
         answerProbe(TERM, List.of(1, 2, 3, 4));
         group.runFor(100);
         ProbeReply reply = answerProbe(TERM, List.of(1, 2, 3));
-        member.receivePacket(4, new RaftPacket(0, 0, INCARNATION + 1, reply));
+        member.receivePacket(4, new RaftPacket(0, 0, INCARNATION + 1, reply, 0));
 
         assertThat(member.replica.getStatus()).isEqualTo(Status.AWAITING_MEMBERS);
     }
@@ -69,13 +69,19 @@ final class RejoinTest {
     }
 
     private ProbeReply answerProbe(int term, List<Integer> senders) {
-        ProbeReply reply = new ProbeReply(term, ((Probe) member.lastSentMessage).nonce(), POSITION, DiskStatus.INTACT);
-        senders.forEach(sender -> member.receivePacket(sender, new RaftPacket(0, 0, INCARNATION, reply)));
+        ProbeReply reply = new ProbeReply(
+                term,
+                ((Probe) member.lastSentMessage).nonce(),
+                POSITION,
+                DiskStatus.INTACT,
+                member.replica.getMembership(),
+                null);
+        senders.forEach(sender -> member.receivePacket(sender, new RaftPacket(0, 0, INCARNATION, reply, 0)));
         return reply;
     }
 
     private boolean requestVote(int term, LogPosition lastPosition) {
-        member.receivePacket(1, new RaftPacket(0, 0, INCARNATION, new Candidacy(term, false, lastPosition)));
+        member.receivePacket(1, new RaftPacket(0, 0, INCARNATION, new Candidacy(term, false, lastPosition), 0));
         return member.lastSentMessage.equals(new Vote(term, false, true));
     }
 }

@@ -11,13 +11,16 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -36,11 +39,17 @@ final class SimulatedGroup {
 
     final class Member implements RaftHost {
         final int index;
+        final String address;
+
+        /** The list of {@code --managers}, however outdated it becomes. */
+        List<String> seeds;
+
         SimulatedDisk disk = new SimulatedDisk(StoredState.INITIAL);
         RaftReplica replica;
         PeerMessage lastSentMessage;
         boolean isPaused;
         boolean isReplaced;
+        boolean isRemoved;
         boolean hasForeignLog;
         int appliedCount;
         int restoreCount;
@@ -53,6 +62,10 @@ final class SimulatedGroup {
 
         Member(int index) {
             this.index = index;
+            address = formatAddress(index);
+            seeds = IntStream.range(0, Math.max(founderCount, index + 1))
+                    .mapToObj(SimulatedGroup::formatAddress)
+                    .toList();
         }
 
         @Override
@@ -69,8 +82,15 @@ final class SimulatedGroup {
             replica = null;
         }
 
+        /** A planned stop, which ends as a crash if its last write is slow. */
+        void stop() {
+            var _ = replica.stop(nowMillis);
+            advanceWrites();
+            crash();
+        }
+
         void receivePacket(int sender, RaftPacket packet) {
-            replica.onPacket(sender, packet, nowMillis);
+            replica.onPacket(formatAddress(sender), packet, nowMillis);
             advanceWrites();
         }
 
@@ -98,8 +118,10 @@ final class SimulatedGroup {
             appliedCount = 0;
             runningWrite = null;
             isPaused = false;
+            isRemoved = false;
+
             ReplicaConfig config = new ReplicaConfig(
-                    isLinkCut.length, index, MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, random.nextInt(30_000));
+                    address, seeds, seeds, MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, random.nextInt(30_000));
             replica = new RaftReplica(config, state, disk, disk, this, random, nowMillis);
         }
 
@@ -158,7 +180,13 @@ final class SimulatedGroup {
         }
 
         @Override
-        public void sendPacket(int member, RaftPacket packet) {
+        public void onRemoved() {
+            isRemoved = true;
+        }
+
+        @Override
+        public void sendPacket(String receiver, RaftPacket packet) {
+            int member = Integer.parseInt(receiver.substring(1));
             PeerMessage message = packet.message();
             lastSentMessage = message;
             if (message instanceof PeerMessage.Append) {
@@ -213,6 +241,7 @@ final class SimulatedGroup {
     /** Whether every follower has a higher priority than its leader. */
     boolean prefersFollowers;
 
+    private final int founderCount;
     private final boolean[][] isLinkCut;
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
@@ -220,16 +249,28 @@ final class SimulatedGroup {
     private BiPredicate<Member, Member> isLinkOpen = (_, _) -> true;
     private final Map<Integer, RaftReplica> leadersByTerm = new HashMap<>();
     private final List<Integer> committedValues = new ArrayList<>();
+    private final Set<Long> committedChangeIndexes = new HashSet<>();
+    private int maxVoterCount;
     private long nowMillis;
     int lastProposedValue;
 
     SimulatedGroup(int memberCount, long seed) {
+        this(memberCount, memberCount, seed);
+    }
+
+    /** The members after the founders wait to be added. */
+    SimulatedGroup(int founderCount, int memberCount, long seed) {
+        this.founderCount = founderCount;
         random = new Random(seed);
         isLinkCut = new boolean[memberCount][memberCount];
         for (int index = 0; index < memberCount; index++) {
             members.add(new Member(index));
         }
         members.forEach(Member::restart);
+    }
+
+    static String formatAddress(int memberIndex) {
+        return "m" + memberIndex;
     }
 
     /** The system properties {@code raft.firstSeed} and {@code raft.seeds} set the first seed and their number. */
@@ -275,6 +316,11 @@ final class SimulatedGroup {
             member.replica.setPriority(member.replica.getStatus() == RaftReplica.Status.LEADING ? 0 : 1);
         }
         member.replica.onTick(nowMillis);
+        if (member.replica.getStatus() == RaftReplica.Status.LEADING) {
+            committedChangeIndexes.add(member.replica.getMembership().index());
+            maxVoterCount = Math.max(
+                    maxVoterCount, member.replica.getMembership().listVoters().size());
+        }
         if (!isIdle && member.replica.isReadyToPropose()) {
             member.replica.proposePayload(Arrays.copyOf(Ints.toByteArray(++lastProposedValue), payloadBytes));
         }
@@ -291,6 +337,51 @@ final class SimulatedGroup {
         assertThat(members).allMatch(member -> member.appliedCount > expectedCount);
     }
 
+    /** Passes the request to every member, as if each had been taken for the leader. Returns whether it is committed. */
+    boolean requestChange(Member changed, boolean isRemoval) {
+        boolean isCommitted = false;
+        for (Member member : members) {
+            if (member.replica != null && !member.isPaused) {
+                isCommitted |= MembershipChanges.Outcome.COMMITTED
+                        == (isRemoval
+                                ? member.replica.requestRemoval(changed.address, nowMillis)
+                                : member.replica.requestAddition(changed.address, nowMillis));
+            }
+        }
+        return isCommitted;
+    }
+
+    /** Repeats the request until it is committed, and restarts the removed members as an operator would. */
+    void completeChange(Member changed, boolean isRemoval) {
+        for (long deadlineMillis = nowMillis + 120_000; !requestChange(changed, isRemoval); runFor(100)) {
+            verify(nowMillis < deadlineMillis, "the change of %s does not finish in %s", changed.address, members);
+            members.stream()
+                    .filter(member -> member.isRemoved && member.replica != null)
+                    .forEach(Member::restart);
+        }
+    }
+
+    void addAllMembers() {
+        // A removal may still be pending.
+        runFor(20_000);
+        members.forEach(member -> completeChange(member, /* isRemoval= */ false));
+    }
+
+    long getNowMillis() {
+        return nowMillis;
+    }
+
+    int getChangeCount() {
+        return committedChangeIndexes.size();
+    }
+
+    /** Returns false while the group has one voter, or if {@code state} is from then and so would never ask another member. */
+    boolean canLoseDisk(StoredState state) {
+        return founderCount > 1
+                || (maxVoterCount > 1
+                        && state.findMembership(List.of()).listVoters().size() > 1);
+    }
+
     /** Forced recovery relies on this. */
     void verifyOnlyLastPayloadsAreUncommitted() {
         for (Member member : members) {
@@ -304,7 +395,7 @@ final class SimulatedGroup {
     }
 
     void reportConnectionLoss(Member observer, Member peer) {
-        observer.replica.onConnectionLost(peer.index);
+        observer.replica.onConnectionLost(peer.address);
     }
 
     void extendHeartbeatTimeouts(long durationMillis) {

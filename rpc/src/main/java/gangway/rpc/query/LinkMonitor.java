@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Performs the I/O of a {@link LinkTracker}, and sends a node's evidence to the managers. Thread-safe. */
@@ -33,7 +34,7 @@ public final class LinkMonitor {
     public record Probe() {}
 
     private final RpcEndpoint endpoint;
-    private final List<NodeAddress> managers;
+    private final Supplier<List<NodeAddress>> managers;
     private final LinkTracker tracker;
     private final Map<Integer, NodeAddress> addressesByWorker = new HashMap<>();
     private volatile Set<Integer> brokenLinks = Set.of();
@@ -41,7 +42,7 @@ public final class LinkMonitor {
     private @Nullable HealthReport sentEvidence;
     private long sentAtMillis;
 
-    public LinkMonitor(RpcEndpoint endpoint, List<NodeAddress> managers) {
+    public LinkMonitor(RpcEndpoint endpoint, Supplier<List<NodeAddress>> managers) {
         this.endpoint = endpoint;
         this.managers = managers;
         answerProbes(endpoint);
@@ -121,7 +122,7 @@ public final class LinkMonitor {
     }
 
     public void sendToManagers(ManagerMessage message) {
-        managers.forEach(manager -> endpoint.send(manager, message));
+        managers.get().forEach(manager -> endpoint.send(manager, message));
     }
 
     /** Sends a few hundred packets to earlier peers, so that this host's retransmissions show a loss even without queries. */

@@ -129,6 +129,8 @@ public sealed interface AdministrationStatement extends Statement {
 
     record FinalizeUpgrade() implements AdministrationStatement {}
 
+    record AddManager(String address) implements AdministrationStatement {}
+
     record CancelTicket(long ticketId) implements AdministrationStatement {}
 
     record AlterTicket(long ticketId, List<Option> options) implements AdministrationStatement {}

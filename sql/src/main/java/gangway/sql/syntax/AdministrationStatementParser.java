@@ -62,6 +62,9 @@ final class AdministrationStatementParser {
 
     private AdministrationStatement parseAlter() {
         if (tokens.accept("cluster")) {
+            if (tokens.accept("add", "manager")) {
+                return new AdministrationStatement.AddManager(tokens.parseString());
+            }
             tokens.expect("finalize");
             tokens.expect("upgrade");
             return new AdministrationStatement.FinalizeUpgrade();

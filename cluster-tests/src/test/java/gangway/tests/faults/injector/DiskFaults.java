@@ -47,6 +47,11 @@ final class DiskFaults {
         return candidate;
     }
 
+    /** The disk of a removed node needs no repair. */
+    void forgetNode(NodeProcess node) {
+        lossesByRole.values().removeIf(loss -> loss.node().equals(node));
+    }
+
     /** Deletes the data of a stopped node. */
     void wipeDisk(NodeProcess node) throws IOException {
         recordLoss(node);

@@ -136,6 +136,47 @@ public final class FaultSchedule {
         }
     }
 
+    /** Grows the group from three managers to five, and then replaces each one {@code roundCount} times. A fault of a manager meets each change. */
+    public void runManagerChanges(int roundCount) throws Exception {
+        addManager();
+        addManager();
+        for (int count = 0; count < roundCount * 5; count++) {
+            addManager();
+            dropOldestManager();
+        }
+        dropOldestManager();
+        dropOldestManager();
+        runRound(List.of(planFault(FaultKind.KILL, cluster.listNodes(), 0, Duration.ZERO)));
+    }
+
+    private void addManager() throws Exception {
+        String sql = "ALTER CLUSTER ADD MANAGER '%s'".formatted(cluster.startNewManager().address);
+        runBesideFaults(drawManagerFault(), sql);
+    }
+
+    private void dropOldestManager() throws Exception {
+        NodeProcess manager = cluster.listNodes(NodeRole.MANAGER).getFirst();
+        List<PlannedFault> faults = drawManagerFault();
+        cluster.forgetNode(manager);
+        try {
+            runBesideFaults(faults, "DROP NODE \"%s\"".formatted(manager.address));
+        } finally {
+            manager.killProcess();
+            disks.forgetNode(manager);
+        }
+    }
+
+    private List<PlannedFault> drawManagerFault() throws Exception {
+        FaultKind kind = drawElement(kinds);
+        NodeProcess node =
+                random.nextBoolean() ? cluster.findLeader() : drawElement(cluster.listNodes(NodeRole.MANAGER));
+        return List.of(planFault(
+                kind,
+                List.of(kind.losesData() ? disks.chooseLossTarget(node) : node),
+                random.nextInt(400),
+                Duration.ofSeconds(random.nextInt(4))));
+    }
+
     /** Repeats {@code sql} until it succeeds. */
     private void runBesideFaults(List<PlannedFault> faults, String sql) throws Exception {
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {

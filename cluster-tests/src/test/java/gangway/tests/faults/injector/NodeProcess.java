@@ -23,6 +23,7 @@ public final class NodeProcess {
     final String name;
     final NodeRole role;
     final String host;
+    final String address;
     final Path dataDirectory;
 
     private final Path runDirectory;
@@ -31,10 +32,11 @@ public final class NodeProcess {
     private volatile Process process;
     private volatile long bootLogOffset;
 
-    NodeProcess(String name, NodeRole role, String host, Path runDirectory, List<String> command) {
+    NodeProcess(String name, NodeRole role, String host, String address, Path runDirectory, List<String> command) {
         this.name = name;
         this.role = role;
         this.host = host;
+        this.address = address;
         this.runDirectory = runDirectory;
         dataDirectory = runDirectory.resolve(name);
         logFile = runDirectory.resolve(name + ".log");

@@ -1,5 +1,7 @@
 package gangway.tests.faults.injector;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import gangway.cli.cluster.NodeRole;
 import gangway.node.credentials.CredentialsGenerator;
 import gangway.tests.faults.workload.ClusterEndpoints;
@@ -13,8 +15,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A cluster whose nodes are children of this process. Unlike {@code gangway cluster}, it can put each node on its own
@@ -40,7 +43,8 @@ public final class ProcessCluster implements AutoCloseable {
     }
 
     private final PortRange ports = PortRange.reserve();
-    private final List<NodeProcess> nodes = new ArrayList<>();
+    private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+    private int definedNodeCount;
     private final Thread shutdownHook = new Thread(() -> nodes.forEach(NodeProcess::killProcess));
     private final Path directory;
     private final Shape shape;
@@ -63,9 +67,12 @@ public final class ProcessCluster implements AutoCloseable {
                                 getHost(index), getPort(index) + 1, getPort(index) + 2))
                         .toList(),
                 IsolatedHosts.IS_ENABLED ? this.directory.resolve("credentials") : null);
-        defineNodes(NodeRole.MANAGER, shape.managerCount());
-        defineNodes(NodeRole.COORDINATOR, COORDINATOR_COUNT);
-        defineNodes(NodeRole.WORKER, shape.workerCount());
+        List<String> managers = IntStream.range(0, shape.managerCount())
+                .mapToObj(this::getAddress)
+                .toList();
+        defineNodes(NodeRole.MANAGER, shape.managerCount(), managers);
+        defineNodes(NodeRole.COORDINATOR, COORDINATOR_COUNT, managers);
+        defineNodes(NodeRole.WORKER, shape.workerCount(), managers);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -154,40 +161,61 @@ public final class ProcessCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
     }
 
-    private void defineNodes(NodeRole role, int nodeCount) throws IOException {
-        String managers = IntStream.range(0, shape.managerCount())
-                .mapToObj(index -> getHost(index) + ":" + getPort(index))
-                .collect(Collectors.joining(","));
+    /** Starts a manager that is no member yet, on loopback. The other nodes keep their lists of the founders. */
+    NodeProcess startNewManager() throws IOException, InterruptedException {
+        checkState(!IsolatedHosts.IS_ENABLED, "an isolated cluster cannot get another host");
+        List<String> managers = Stream.concat(
+                        listNodes(NodeRole.MANAGER).stream().map(manager -> manager.address),
+                        Stream.of(getAddress(definedNodeCount)))
+                .toList();
+        defineNode(NodeRole.MANAGER, "manager-" + definedNodeCount, managers);
+        NodeProcess manager = nodes.getLast();
+        manager.startProcess();
+        manager.awaitStart();
+        return manager;
+    }
+
+    /** Stops expecting {@code node} to run. The caller ends its process. */
+    void forgetNode(NodeProcess node) {
+        nodes.remove(node);
+    }
+
+    private void defineNodes(NodeRole role, int nodeCount, List<String> managers) {
         for (int roleIndex = 0; roleIndex < nodeCount; roleIndex++) {
-            String name = role + "-" + roleIndex;
-            String host = getHost(nodes.size());
-            int port = getPort(nodes.size());
-            List<String> command = new ArrayList<>(List.of(
-                    "env",
-                    variable,
-                    "JAVA_HOME=" + System.getProperty("java.home"),
-                    shape.installation().resolve("bin/run-node").toString(),
-                    shape.installation().resolve("cli/target/lib").toString(),
-                    role.toString(),
-                    "shared-core"));
-            command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms64m", "-Xmx1g"));
-            command.addAll(shape.jvmOptions());
-            command.addAll(List.of("--", "--managers=" + managers, "--port=" + port));
-            command.addAll(
-                    switch (role) {
-                        case MANAGER -> List.of();
-                        case COORDINATOR -> List.of("--sql-port=" + (port + 1), "--http-port=" + (port + 2));
-                        case WORKER -> List.of("--audit", "--threads=" + shape.workerThreads());
-                    });
-            if (IsolatedHosts.IS_ENABLED) {
-                command.addAll(0, List.of("ip", "netns", "exec", IsolatedHosts.getNamespace(host)));
-                command.addAll(List.of(
-                        "--listen=" + host,
-                        "--advertise=" + host,
-                        "--credentials=" + endpoints.credentialsDirectory()));
-            }
-            nodes.add(new NodeProcess(name, role, host, directory, command));
+            defineNode(role, role + "-" + roleIndex, managers);
         }
+    }
+
+    private String getAddress(int nodeIndex) {
+        return getHost(nodeIndex) + ":" + getPort(nodeIndex);
+    }
+
+    private void defineNode(NodeRole role, String name, List<String> managers) {
+        String host = getHost(definedNodeCount);
+        int port = getPort(definedNodeCount);
+        List<String> command = new ArrayList<>(List.of(
+                "env",
+                variable,
+                "JAVA_HOME=" + System.getProperty("java.home"),
+                shape.installation().resolve("bin/run-node").toString(),
+                shape.installation().resolve("cli/target/lib").toString(),
+                role.toString(),
+                "shared-core"));
+        command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms64m", "-Xmx1g"));
+        command.addAll(shape.jvmOptions());
+        command.addAll(List.of("--", "--managers=" + String.join(",", managers), "--port=" + port));
+        command.addAll(
+                switch (role) {
+                    case MANAGER -> List.of();
+                    case COORDINATOR -> List.of("--sql-port=" + (port + 1), "--http-port=" + (port + 2));
+                    case WORKER -> List.of("--audit", "--threads=" + shape.workerThreads());
+                });
+        if (IsolatedHosts.IS_ENABLED) {
+            command.addAll(0, List.of("ip", "netns", "exec", IsolatedHosts.getNamespace(host)));
+            command.addAll(List.of(
+                    "--listen=" + host, "--advertise=" + host, "--credentials=" + endpoints.credentialsDirectory()));
+        }
+        nodes.add(new NodeProcess(name, role, host, getAddress(definedNodeCount++), directory, command));
     }
 
     private String getHost(int nodeIndex) {

@@ -1,0 +1,107 @@
+package gangway.manager;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.protocol.ManagerMessage;
+import gangway.manager.raft.Membership;
+import gangway.manager.raft.MembershipChanges.Outcome;
+import gangway.manager.raft.RaftReplica;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.managers.ManagerChange;
+import gangway.rpc.managers.ManagerList;
+import gangway.transport.NodeAddress;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests to change the managers, and tells the other nodes the result. Confined to the manager's lock. */
+final class MembershipService {
+    private static final long DEAD_WORKER_INTERVAL_MILLIS = 10_000;
+
+    private final RpcEndpoint endpoint;
+
+    /** The workers and coordinators that have sent to this manager on their current connection. */
+    private final Set<NodeAddress> connectedNodes = new HashSet<>();
+
+    private final Set<NodeAddress> informedNodes = new HashSet<>();
+    private @Nullable ManagerList announcedList;
+    private long nextDeadWorkerMillis;
+
+    MembershipService(RpcEndpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    void onMessage(NodeAddress sender, ManagerMessage message, long clusterId) {
+        long senderClusterId = switch (message) {
+            case ManagerMessage.Heartbeat heartbeat -> heartbeat.clusterId();
+            case ManagerMessage.Renewal renewal -> renewal.clusterId();
+            default -> -1;
+        };
+        if (senderClusterId == 0 || senderClusterId == clusterId) {
+            connectedNodes.add(sender);
+        }
+    }
+
+    void onConnectionLost(NodeAddress peer) {
+        connectedNodes.remove(peer);
+        informedNodes.remove(peer);
+    }
+
+    /** Call it only while the manager has caught up. The founders are in the nodes' options, which may name proxies. */
+    void announceManagers(ManagerReplica replica, long nowMillis) {
+        Membership membership = replica.raft().getMembership();
+        int generation = replica.raft().getGeneration();
+        if (membership.index() == 0 && generation == 0) {
+            return;
+        }
+        ManagerList list = new ManagerList(
+                replica.controller().getClusterId(), generation, membership.index(), membership.listAddresses());
+        if (!list.equals(announcedList)) {
+            announcedList = list;
+            informedNodes.clear();
+        }
+        for (NodeAddress node : connectedNodes) {
+            if (informedNodes.add(node)) {
+                endpoint.send(node, list);
+            }
+        }
+        if (replica.raft().getStatus() == RaftReplica.Status.LEADING && nowMillis >= nextDeadWorkerMillis) {
+            nextDeadWorkerMillis = nowMillis + DEAD_WORKER_INTERVAL_MILLIS;
+            replica.controller().listDeadWorkerAddresses().forEach(worker -> endpoint.send(worker, list));
+        }
+    }
+
+    static CompletableFuture<ManagerChange.Reply> changeManager(
+            ManagerReplica replica, ManagerChange change, long nowMillis) {
+        String address = change.address();
+        Outcome outcome = Outcome.NOT_LEADER;
+        if (change.clusterId() == replica.controller().getClusterId()) {
+            outcome = change.isRemoval()
+                    ? replica.raft().requestRemoval(address, nowMillis)
+                    : replica.raft().requestAddition(address, nowMillis);
+        }
+        return switch (outcome) {
+            case COMMITTED, PENDING, NOT_LEADER ->
+                CompletableFuture.completedFuture(new ManagerChange.Reply(outcome == Outcome.COMMITTED));
+            case UNREACHABLE ->
+                refuseChange(
+                        "no manager at %s answers the leader".formatted(address),
+                        "Start it first, with an empty data directory, this address as its --advertise and --port, and the current managers and itself as --managers.");
+            case TOO_FEW_VOTERS ->
+                refuseChange(
+                        "cannot drop the manager at %s, because fewer than three would remain".formatted(address),
+                        "Add its replacement first, with ALTER CLUSTER ADD MANAGER.");
+            case NO_MAJORITY ->
+                refuseChange(
+                        "cannot drop the manager at %s, because no majority of the others is running"
+                                .formatted(address),
+                        "Start or drop the managers that are down first.");
+        };
+    }
+
+    private static CompletableFuture<ManagerChange.Reply> refuseChange(String message, String hint) {
+        return CompletableFuture.failedFuture(
+                new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message, hint));
+    }
+}
