@@ -2,6 +2,7 @@ package gangway.coordinator;
 
 import gangway.columnar.SqlException;
 import gangway.coordinator.cache.ResultCache;
+import gangway.coordinator.security.ServerCertificate;
 import gangway.coordinator.signon.SignOnOptions;
 import gangway.coordinator.state.SettingValue;
 import gangway.node.NodeCommand;
@@ -60,6 +61,9 @@ public final class CoordinatorMain extends NodeCommand {
     @Mixin
     private final PlannedStop plannedStop = new PlannedStop();
 
+    @Mixin
+    private final ServerCertificate serverCertificate = new ServerCertificate();
+
     private CoordinatorMain() {
         super("coordinator", 5436);
     }
@@ -80,6 +84,7 @@ public final class CoordinatorMain extends NodeCommand {
                 config,
                 sqlPort,
                 httpPort,
+                serverCertificate.loadContext(config.credentials()),
                 plannedStop.getTimeout(),
                 new ResultCache.Options(resultCacheBytes, verifiesResultCache),
                 parseHistoryRetention(),

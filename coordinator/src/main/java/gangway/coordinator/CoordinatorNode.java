@@ -22,6 +22,8 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** A running coordinator. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -34,6 +36,7 @@ public final class CoordinatorNode implements AutoCloseable {
             NodeConfig config,
             int sqlPort,
             int httpPort,
+            @Nullable SSLContext clientTls,
             Duration stopTimeout,
             ResultCache.Options cacheOptions,
             Duration historyRetention,
@@ -41,7 +44,8 @@ public final class CoordinatorNode implements AutoCloseable {
             throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.startServices(config, sqlPort, httpPort, stopTimeout, cacheOptions, historyRetention, providers);
+            node.startServices(
+                    config, sqlPort, httpPort, clientTls, stopTimeout, cacheOptions, historyRetention, providers);
             return node;
         } catch (IOException | RuntimeException exception) {
             node.close();
@@ -53,6 +57,7 @@ public final class CoordinatorNode implements AutoCloseable {
             NodeConfig config,
             int sqlPort,
             int httpPort,
+            @Nullable SSLContext clientTls,
             Duration stopTimeout,
             ResultCache.Options cacheOptions,
             Duration historyRetention,
@@ -96,10 +101,10 @@ public final class CoordinatorNode implements AutoCloseable {
                     .daemon()
                     .start(() -> warmUp.runRounds(config, queries::getSubmissionCount))::interrupt);
         }
-        sqlServer.start(stack.sessions(), stack.authenticator(), credentials == null ? null : credentials.sslContext());
+        sqlServer.start(stack.sessions(), stack.authenticator(), clientTls);
         QueueHistory history = new QueueHistory();
         resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);
-        resources.register(HttpApiServer.start(config, httpPort, queries, history, stack.authenticator()));
+        resources.register(HttpApiServer.start(config, httpPort, clientTls, queries, history, stack.authenticator()));
         CoordinatorDrain drain = new CoordinatorDrain(config.name(), queries, stack.directory(), sqlServer);
         var _ = queries.getDrainStart().thenRunAsync(drain::drainSessions, Thread::startVirtualThread);
         resources.register(() -> drain.prepareStop(stopTimeout));

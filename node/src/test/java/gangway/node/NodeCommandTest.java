@@ -31,6 +31,16 @@ final class NodeCommandTest {
     }
 
     @Test
+    void stateDirectoryOfTheServiceIsOnlyTheDefault() throws IOException {
+        Map<String, String> environment = Map.of("STATE_DIRECTORY", "/var/lib/gangway/worker");
+
+        assertThat(parseConfig("managers = a:1", environment).dataDirectory()).hasToString("/var/lib/gangway/worker");
+        assertThat(parseConfig("managers = a:1\ndata-directory = /data", environment)
+                        .dataDirectory())
+                .hasToString("/data");
+    }
+
+    @Test
     void refusesUnknownKeyInFile() {
         assertThatThrownBy(() -> parseConfig("data-dir = x", Map.of()))
                 .hasMessageContaining("unknown key \"data-dir\"");

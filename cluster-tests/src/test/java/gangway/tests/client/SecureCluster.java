@@ -54,6 +54,10 @@ final class SecureCluster implements AutoCloseable {
     }
 
     Process startNode(String role, int portOffset, Object... options) throws IOException {
+        return startNode(credentials.directory(), role, portOffset, options);
+    }
+
+    Process startNode(Path credentialsDirectory, String role, int portOffset, Object... options) throws IOException {
         String name = Files.exists(directory.resolve(role)) ? role + portOffset : role;
         List<Object> arguments = new ArrayList<>(List.of(
                 role,
@@ -62,7 +66,7 @@ final class SecureCluster implements AutoCloseable {
                 "--data-directory",
                 directory.resolve(name),
                 "--credentials",
-                credentials.directory(),
+                credentialsDirectory,
                 "--managers",
                 "127.0.0.1:" + (ports.getBasePort() + 2),
                 "--port",

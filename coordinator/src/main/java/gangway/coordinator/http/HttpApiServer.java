@@ -22,7 +22,6 @@ import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.SettingValue;
 import gangway.coordinator.system.ClusterReader;
 import gangway.node.NodeConfig;
-import gangway.node.credentials.Credentials;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,6 +29,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,14 +58,19 @@ public final class HttpApiServer {
         console = new ConsoleResource(queries, tickets, monitor, history, authenticator);
     }
 
-    /** Listens on {@code port}, with TLS if the node has credentials. Closing lets the responses in progress finish. */
+    /** Listens on {@code port}, with TLS unless {@code sslContext} is null. Closing lets the responses in progress finish. */
     public static Closeable start(
-            NodeConfig config, int port, QueryService queries, QueueHistory history, Authenticator authenticator) {
-        Credentials credentials = config.credentials();
-        HttpApiServer api = new HttpApiServer(credentials != null, queries, history, authenticator);
+            NodeConfig config,
+            int port,
+            @Nullable SSLContext sslContext,
+            QueryService queries,
+            QueueHistory history,
+            Authenticator authenticator) {
+
+        HttpApiServer api = new HttpApiServer(sslContext != null, queries, history, authenticator);
         return HttpListener.start(
                 new InetSocketAddress(config.listenAddress(), port),
-                credentials == null ? null : credentials.sslContext(),
+                sslContext,
                 HttpListener.Limits.DEFAULT,
                 api::handleExchange)::close;
     }

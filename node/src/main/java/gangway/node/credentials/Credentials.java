@@ -1,23 +1,27 @@
 package gangway.node.credentials;
 
+import com.google.common.collect.Iterables;
 import gangway.node.options.StartupException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
 import java.security.MessageDigest;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import javax.net.ssl.KeyManagerFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /**
  * The contents of a credentials directory.
  *
- * @param sslContext presents the node certificate, and trusts only the cluster's certificate authority
+ * @param sslContext presents the node certificate, and trusts only the authorities in {@code ca.crt}. It follows both files.
  * @param clusterSecret a value that is equal on all nodes and unknown to clients
  */
 public record Credentials(Path directory, SSLContext sslContext, byte[] clusterSecret) {
@@ -28,28 +32,58 @@ public record Credentials(Path directory, SSLContext sslContext, byte[] clusterS
     /** PKCS #12 requires a password. It is no secret: file permissions protect the key. */
     public static final String KEY_STORE_PASSWORD = "gangway";
 
+    static final String NODE_ALIAS = "node";
+
+    /** A certificate for the client ports, with a validity that Apple's clients accept. Release 0.5.0 created none. */
+    static final String SERVER_ALIAS = "server";
+
+    /** The context is loaded again each day, so a certificate must last until the next. */
+    private static final Duration MIN_REMAINING_VALIDITY = Duration.ofDays(2);
+
     public static Credentials load(Path directory) {
-        try (InputStream authority = Files.newInputStream(directory.resolve(AUTHORITY_FILE))) {
-            byte[] keyStoreBytes = Files.readAllBytes(directory.resolve(KEY_STORE_FILE));
-            KeyStore keyStore = KeyStore.getInstance("PKCS12");
-            keyStore.load(new ByteArrayInputStream(keyStoreBytes), KEY_STORE_PASSWORD.toCharArray());
-            KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
-            keyManagers.init(keyStore, KEY_STORE_PASSWORD.toCharArray());
-
-            KeyStore trustStore = KeyStore.getInstance("PKCS12");
-            trustStore.load(null, null);
-            trustStore.setCertificateEntry(
-                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(authority));
-            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(trustStore);
-
-            SSLContext sslContext = SSLContext.getInstance("TLSv1.3");
-            sslContext.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+        try {
             return new Credentials(
-                    directory, sslContext, MessageDigest.getInstance("SHA-256").digest(keyStoreBytes));
+                    directory,
+                    loadContext(directory, /* servesClients= */ false),
+                    MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(directory.resolve(KEY_STORE_FILE))));
         } catch (IOException | GeneralSecurityException exception) {
             throw new StartupException("cannot load --credentials %s: %s".formatted(directory, exception), exception);
         }
+    }
+
+    /** Returns the context of the client ports. Once the server certificate has expired, it presents the node certificate. */
+    public SSLContext loadServerContext() throws IOException, GeneralSecurityException {
+        return loadContext(directory, /* servesClients= */ true);
+    }
+
+    private static SSLContext loadContext(Path directory, boolean servesClients)
+            throws IOException, GeneralSecurityException {
+        return ReloadingContext.create(
+                List.of(directory.resolve(AUTHORITY_FILE), directory.resolve(KEY_STORE_FILE)), contents -> {
+                    var authorities = CertificateFactory.getInstance("X.509")
+                            .generateCertificates(new ByteArrayInputStream(contents.getFirst()));
+                    KeyStore keyStore = KeyStore.getInstance("PKCS12");
+                    keyStore.load(new ByteArrayInputStream(contents.getLast()), KEY_STORE_PASSWORD.toCharArray());
+                    boolean usesServerEntry = servesClients
+                            && keyStore.getCertificate(SERVER_ALIAS) instanceof X509Certificate certificate
+                            && certificate
+                                    .getNotAfter()
+                                    .toInstant()
+                                    .isAfter(Instant.now().plus(MIN_REMAINING_VALIDITY));
+                    if (!(keyStore.getEntry(
+                                    usesServerEntry ? SERVER_ALIAS : NODE_ALIAS,
+                                    new KeyStore.PasswordProtection(KEY_STORE_PASSWORD.toCharArray()))
+                            instanceof KeyStore.PrivateKeyEntry entry)) {
+                        throw new KeyStoreException("%s has no key named \"%s\"".formatted(KEY_STORE_FILE, NODE_ALIAS));
+                    }
+                    // During a rotation, files in the wrong order would cut this node off from all others.
+                    if (!authorities.contains(Iterables.getLast(List.of(entry.getCertificateChain())))) {
+                        throw new CertificateException(
+                                "%s lacks the authority that signed %s".formatted(AUTHORITY_FILE, KEY_STORE_FILE));
+                    }
+                    return ReloadingContext.createFixed(
+                            entry.getPrivateKey(), entry.getCertificateChain(), authorities);
+                });
     }
 
     /** Returns the password that user {@code admin} has until it is changed. Workers do not need the file. */

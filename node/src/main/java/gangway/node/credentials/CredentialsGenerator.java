@@ -25,6 +25,10 @@ import java.util.List;
 public final class CredentialsGenerator {
     private static final String AUTHORITY_ALIAS = "authority";
     private static final String VALIDITY_DAYS = "3650";
+
+    /** Apple's clients refuse a certificate of more than 825 days. */
+    private static final String SERVER_VALIDITY_DAYS = "824";
+
     private static final int PASSWORD_BYTES = 16;
 
     private CredentialsGenerator() {}
@@ -43,16 +47,18 @@ public final class CredentialsGenerator {
         Path workDirectory = Files.createTempDirectory(Files.createDirectories(directory), "keys");
         Path workStore = workDirectory.resolve(KEY_STORE_FILE);
         try {
-            generateKeyPair(workStore, AUTHORITY_ALIAS, "-ext", "bc:critical", "-ext", "ku:critical=keyCertSign");
             generateKeyPair(
                     workStore,
-                    "node",
-                    "-signer",
                     AUTHORITY_ALIAS,
+                    VALIDITY_DAYS,
                     "-ext",
-                    "san=" + alternativeNames,
+                    "bc:critical",
                     "-ext",
-                    "eku=serverAuth,clientAuth");
+                    "ku:critical=keyCertSign");
+            generateSignedKeyPair(
+                    workStore, Credentials.NODE_ALIAS, VALIDITY_DAYS, alternativeNames, "serverAuth,clientAuth");
+            generateSignedKeyPair(
+                    workStore, Credentials.SERVER_ALIAS, SERVER_VALIDITY_DAYS, alternativeNames, "serverAuth");
             runKeytool(
                     workStore,
                     List.of(
@@ -84,12 +90,28 @@ public final class CredentialsGenerator {
                 file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
+    private static void generateSignedKeyPair(
+            Path keyStore, String alias, String validityDays, String alternativeNames, String usages)
+            throws IOException {
+        generateKeyPair(
+                keyStore,
+                alias,
+                validityDays,
+                "-signer",
+                AUTHORITY_ALIAS,
+                "-ext",
+                "san=" + alternativeNames,
+                "-ext",
+                "eku=" + usages);
+    }
+
     /** The certificate is valid from a day ago, which tolerates clock skew between machines. */
-    private static void generateKeyPair(Path keyStore, String alias, String... options) throws IOException {
+    private static void generateKeyPair(Path keyStore, String alias, String validityDays, String... options)
+            throws IOException {
         List<String> arguments =
                 new ArrayList<>(List.of("-genkeypair", "-alias", alias, "-dname", "CN=Gangway " + alias));
         arguments.addAll(
-                List.of("-keyalg", "EC", "-groupname", "secp256r1", "-startdate", "-1d", "-validity", VALIDITY_DAYS));
+                List.of("-keyalg", "EC", "-groupname", "secp256r1", "-startdate", "-1d", "-validity", validityDays));
         arguments.addAll(List.of(options));
         runKeytool(keyStore, arguments);
     }

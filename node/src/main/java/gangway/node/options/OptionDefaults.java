@@ -46,7 +46,9 @@ public final class OptionDefaults implements IDefaultValueProvider {
         if (fileValues == null) {
             fileValues = readFile(option.command());
         }
-        return fileValues == null ? null : fileValues.getProperty(key);
+        value = fileValues == null ? null : fileValues.getProperty(key);
+        // systemd and the container image set this variable.
+        return value == null && key.equals("data-directory") ? environment.get("STATE_DIRECTORY") : value;
     }
 
     /** Returns the settings of the object storage profiles, by the names of their environment variables. */
