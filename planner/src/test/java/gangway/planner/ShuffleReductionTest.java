@@ -126,7 +126,27 @@ class ShuffleReductionTest {
                 "sum(d) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
                 "min(c) OVER w",
                 "max(d) OVER w",
-                "lag(d) OVER rows_order");
+                "lag(d) OVER rows_order",
+                "round(avg(c) OVER w * 64 + 0.0001)",
+                "lag(t, %s, 'none') OVER rows_order".formatted(random.nextInt(12)),
+                "lead(d, %s) OVER rows_order".formatted(random.nextInt(40)),
+                "%s OVER (rows_order ROWS BETWEEN %s)"
+                        .formatted(
+                                drawElement(
+                                        random,
+                                        "sum(c)",
+                                        "count(*) FILTER (WHERE a = 1)",
+                                        "max(t)",
+                                        "first_value(d)",
+                                        "last_value(id)"),
+                                drawElement(
+                                        random,
+                                        "3 PRECEDING AND CURRENT ROW",
+                                        "2 PRECEDING AND 5 FOLLOWING",
+                                        "30 PRECEDING AND 20 PRECEDING",
+                                        "1 FOLLOWING AND 2 FOLLOWING",
+                                        "1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW")),
+                "lag(id, a) OVER rows_order");
 
         compareAnswers(
                 random,
@@ -142,6 +162,43 @@ class ShuffleReductionTest {
                                         drawElement(random, "", "", "PARTITION BY b", "PARTITION BY b, b > 2"),
                                         drawOrder(random)),
                 plan -> plan.stages().stream().filter(Stage::isMaterialized).count() >= 2);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void selectsPercentilesOfALargeGroupInFewRanges(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        Supplier<String> calls = () -> "percentile_%s(%s) WITHIN GROUP (ORDER BY %s) %s"
+                .formatted(
+                        drawElement(random, "cont", "disc"),
+                        drawElement(random, "0", "0.0625", "0.5", "0.5", "0.875", "1"),
+                        drawElement(random, "id", "id", "id DESC", "d", "d DESC"),
+                        drawElement(random, "", "", "", "FILTER (WHERE a > 1)"));
+        compareAnswers(
+                random,
+                seed % 3 == 0 ? 150 : 40,
+                () -> "SELECT %s, %s, count(d), sum(id) FROM x WHERE %s %s"
+                        .formatted(
+                                calls.get(),
+                                calls.get(),
+                                drawElement(random, "true", "true", "true", "a <> 1", "id + 0 < 0", "id + 0 <= 0"),
+                                drawElement(random, "", "GROUP BY b ORDER BY b")),
+                plan -> plan.stages().stream().filter(Stage::isMaterialized).count() >= 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY consignment_id) FROM consignments
+            SELECT sum(p) FROM (SELECT lag(route_id) OVER (ORDER BY consignment_id) AS p FROM consignments) s
+            SELECT sum(p) FROM (SELECT avg(weight_kg) OVER (ORDER BY consignment_id ROWS 9 PRECEDING) AS p FROM consignments) s
+            SELECT sum(p) FROM (SELECT avg(weight_kg) OVER (PARTITION BY contract_id ORDER BY consignment_id) AS p FROM consignments) s
+            """)
+    void sendsNoTaskALargeShareOfTheRows(String sql) throws IOException {
+        DistributedPlan plan = FullClose.createCatalog(400, /* scale= */ 100, /* spreadsHotKeys= */ true)
+                .planQuery(planner, sql);
+
+        assertThat(plan.stages().stream().filter(Stage::isMaterialized)).hasSize(2);
+        assertThat(plan.tasks()).allMatch(task -> task.estimatedCpuNanos() < 1_000_000_000);
     }
 
     @ParameterizedTest
@@ -164,7 +221,7 @@ class ShuffleReductionTest {
         DistributedPlan plan = FullClose.createCatalog(400, /* scale= */ 25, /* spreadsHotKeys= */ true)
                 .planQuery(
                         planner,
-                        "SELECT lag(route_id) OVER (PARTITION BY service_level ORDER BY weight_kg) FROM consignments");
+                        "SELECT lag(route_id, haulier_id) OVER (PARTITION BY service_level ORDER BY weight_kg) FROM consignments");
 
         assertThat(plan.stages())
                 .filteredOn(stage -> !PlanNodes.findNodes(stage.root(), PlanNode.Window.class)

@@ -7,6 +7,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
+import gangway.sql.algebra.Predicates;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,15 +29,15 @@ final class AggregatePlanner {
         if (!tree.isAggregated()) {
             // A constant such as a percentile's fraction is added after any exchange of the rows.
             List<Expression> inputs = aggregation.getInputs().stream()
-                    .filter(input -> !(input instanceof Expression.Constant)
+                    .filter(input -> !Predicates.isInvariant(input)
                             || aggregation.isDecomposable()
                             || aggregation.keys().contains(input))
                     .toList();
             Subplan rows = assembler.assembleTree(tree, inputs).addProjection(inputs);
-            return aggregateRows(
-                    rows,
-                    aggregation.mapInputs(
-                            input -> inputs.contains(input) ? rows.columns().get(inputs.indexOf(input)) : input));
+            Aggregation bound = aggregation.mapInputs(
+                    input -> inputs.contains(input) ? rows.columns().get(inputs.indexOf(input)) : input);
+            Subplan parallel = PercentilePlanner.planIfFaster(rows, bound);
+            return parallel != null ? parallel : aggregateRows(rows, bound);
         }
         Subplan joined = assembler.assembleTree(tree, aggregation.keys());
         Subplan states =

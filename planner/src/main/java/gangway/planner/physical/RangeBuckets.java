@@ -1,5 +1,8 @@
 package gangway.planner.physical;
 
+import static gangway.expression.function.FunctionRegistry.resolveOperator;
+
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
@@ -9,20 +12,28 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.WindowFunction;
 import gangway.expression.function.FunctionRegistry;
+import gangway.plan.node.AggregateCall;
 import gangway.plan.node.JoinInequality;
+import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
 import gangway.plan.node.WindowFrame;
 import gangway.planner.cost.Costs;
-import gangway.sql.algebra.AggregateComputation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Divides rows into buckets of similar size, which follow each other in the order of one key. Their bounds come from a sample. */
+/**
+ * Divides the large partitions of some rows into buckets of similar size, which follow each other in the order of one key. A sample
+ * decides which partitions are large, and gives the bounds.
+ */
 final class RangeBuckets {
+    static final AggregateCall COUNT_ROWS =
+            new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
+
     private static final int SAMPLES_PER_BUCKET = 32;
 
     private RangeBuckets() {}
@@ -36,21 +47,22 @@ final class RangeBuckets {
         };
     }
 
-    /** Appends a bigint to the rows of {@code input}, which is partitioned. It ascends in the order of {@code key}, and peers share it. */
-    static Subplan appendBuckets(Subplan input, SortKey key, int bucketCount) {
+    /** Appends a bigint to the rows of {@code input}, which is partitioned. Within each partition it ascends in the order of {@code key}, and peers share it. All partitions together have at most {@code bucketCount} more buckets than one for their values and one for their NULLs. */
+    static Subplan appendBuckets(Subplan input, List<Integer> partitionColumns, SortKey key, int bucketCount) {
         Supplier<Subplan> scans = input.context().getSharedQueries().storeRows(input);
-        Subplan ranges = planRanges(scans.get(), key.column(), bucketCount).broadcastRows();
+        Subplan ranges = planRanges(scans.get(), partitionColumns, key.column(), bucketCount)
+                .broadcastRows();
         Subplan rows = scans.get();
         ColumnReference value = rows.columns().get(key.column());
         Expression isInRange = new Expression.And(List.of(
                 new JoinInequality(
                                 value,
                                 ComparisonOperator.GREATER_OR_EQUAL,
-                                ranges.columns().get(0),
+                                ranges.columns().get(partitionColumns.size()),
                                 false)
                         .toConjunct(),
                 new JoinInequality(
-                                value, ComparisonOperator.LESS, ranges.columns().get(1), true)
+                                value, ComparisonOperator.LESS, ranges.columns().get(partitionColumns.size() + 1), true)
                         .toConjunct()));
         List<ColumnReference> layout = new ArrayList<>(rows.columns());
         layout.addAll(ranges.columns());
@@ -61,7 +73,9 @@ final class RangeBuckets {
                         JoinType.LEFT,
                         rows.node(),
                         ranges.node(),
-                        List.of(),
+                        IntStream.range(0, partitionColumns.size())
+                                .mapToObj(index -> new JoinKey(partitionColumns.get(index), index, true))
+                                .toList(),
                         Subplan.toPositional(isInRange, layout),
                         columns.stream().map(layout::indexOf).toList()),
                 columns,
@@ -81,29 +95,44 @@ final class RangeBuckets {
         return joined.addProjection(outputs);
     }
 
-    /** Returns adjacent ranges in one task: the inclusive start, the exclusive end, which is NULL for the last, and the number. */
-    private static Subplan planRanges(Subplan rows, int keyColumn, int bucketCount) {
+    /**
+     * Returns adjacent ranges of each large partition in one task: the partition's keys, the inclusive start, the exclusive end, which
+     * is NULL for the last, and the number. Equal starts give empty ranges.
+     */
+    private static Subplan planRanges(Subplan rows, List<Integer> partitionColumns, int keyColumn, int bucketCount) {
+        List<ColumnReference> sampled = new ArrayList<>(Lists.transform(partitionColumns, rows.columns()::get));
         ColumnReference value = rows.columns().get(keyColumn);
+        sampled.add(value);
+        int width = sampled.size();
+        List<Integer> keyPositions = IntStream.range(0, width - 1).boxed().toList();
+        List<SortKey> ascending = List.of(new SortKey(width - 1, false, false));
+        WindowCall rowNumber = createCall(WindowFunction.ROW_NUMBER, List.of(), DataType.BIGINT);
         long interval = Math.max(1, (long) (rows.rowCount() / bucketCount / SAMPLES_PER_BUCKET));
-        List<SortKey> ascending = List.of(new SortKey(0, false, false));
-        Subplan samples = rows.addProjection(List.of(value))
+        Subplan samples = rows.addProjection(sampled)
                 .addFilter(List.of(new Expression.Not(new Expression.IsNull(value))))
                 .sampleRows(List.of(), interval, 1)
                 .gatherRows()
-                .addProjection(List.of(value, new Constant((long) bucketCount, DataType.INTEGER)))
+                .addWindow(List.of(), List.of(), List.of(new WindowCall.Aggregated(COUNT_ROWS, WindowFrame.DEFAULT)))
+                .addWindow(keyPositions, ascending, List.of(rowNumber));
+        Expression samplesPerBucket = resolveOperator(
+                "+", resolveOperator("/", samples.columns().get(width), createNumber(bucketCount)), createNumber(1));
+        return samples.addFilter(List.of(resolveOperator(
+                        "=", resolveOperator("%", samples.columns().getLast(), samplesPerBucket), createNumber(0))))
+                .withRowCount(bucketCount)
+                .addProjection(samples.columns().subList(0, width))
                 .addWindow(
-                        List.of(), ascending, List.of(createCall(WindowFunction.NTILE, List.of(1), DataType.INTEGER)));
-        Measure start = Measure.fromCall(AggregateComputation.of(AggregateFunction.MIN, value.type(), value));
-        Subplan tiles = new Aggregation(List.of(samples.columns().getLast()), List.of(start))
-                .addStep(samples, PlanNode.Aggregate.Step.SINGLE, bucketCount);
-        // Tiles with equal starts give empty ranges.
-        return tiles.addProjection(List.of(tiles.columns().getLast()))
-                .addWindow(
-                        List.of(),
+                        keyPositions,
                         ascending,
-                        List.of(
-                                createCall(WindowFunction.LEAD, List.of(0), value.type()),
-                                createCall(WindowFunction.ROW_NUMBER, List.of(), DataType.BIGINT)));
+                        List.of(createCall(WindowFunction.LEAD, List.of(width - 1), value.type()), rowNumber));
+    }
+
+    /** Returns the share of the rows of {@code input} that its largest partition by {@code keys} has. */
+    static double estimateLargestShare(Subplan input, List<? extends Expression> keys) {
+        double largestShare = 1;
+        for (Expression key : keys) {
+            largestShare *= input.context().estimateValues(key).estimateLargestShare(true);
+        }
+        return largestShare;
     }
 
     private static WindowCall createCall(WindowFunction function, List<Integer> arguments, DataType type) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a window with one very large partition on many tasks. {@link RangeBuckets} divides each partition, the window is computed in each
- * bucket, and the totals of the earlier buckets then correct its results. See journal/parallel-windows.md.
+ * bucket, and the totals of the earlier buckets or the {@link BucketEdges} then correct its results. See journal/parallel-windows.md.
  */
 final class RangeWindowPlanner {
     /** A smaller partition takes one core under 250 ms, which does not justify more work on a busy cluster. */
@@ -52,9 +52,12 @@ final class RangeWindowPlanner {
     private static final int MAX_BUCKET_COUNT = 4096;
     private static final double MIN_KEY_VALUE_COUNT = 16;
 
+    /** One task computes the rows near the ends of a partition's buckets again. */
+    private static final double MAX_EDGE_FRACTION = 0.1;
+
     private static final Bound START = new Bound(BoundKind.UNBOUNDED_PRECEDING, null);
     private static final WindowFrame EARLIER_ROWS = createFrame(new Bound(BoundKind.PRECEDING, createNumber(1)));
-    private static final WindowFrame ALL_ROWS = createFrame(new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
+    static final WindowFrame ALL_ROWS = createFrame(new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
     private static final Total ROW_COUNT =
             new Total(AggregateFunction.COUNT, List.of(), AggregateCall.NO_FILTER, AggregateFunction.SUM);
 
@@ -74,11 +77,13 @@ final class RangeWindowPlanner {
 
     private final List<WindowCall> bucketCalls = new ArrayList<>();
     private final List<Carry> carries = new ArrayList<>();
+    private final BucketEdges edges;
 
     private RangeWindowPlanner(Subplan input, BoundWindow window, List<Expression> operands) {
         this.window = window;
         this.operands = operands;
         context = input.context();
+        edges = new BucketEdges(context, operands);
         storedTypes = new ArrayList<>(Lists.transform(input.columns(), Expression::type));
         storedTypes.add(DataType.BIGINT);
     }
@@ -96,10 +101,7 @@ final class RangeWindowPlanner {
         List<ColumnReference> keys = Lists.transform(window.partitionColumns(), input.columns()::get);
         ColumnReference sortKey =
                 input.columns().get(window.orderBy().getFirst().column());
-        double largestShare = 1;
-        for (ColumnReference key : keys) {
-            largestShare *= context.estimateValues(key).estimateLargestShare(true);
-        }
+        double largestShare = RangeBuckets.estimateLargestShare(input, keys);
         int taskCount = Math.max(input.locality().taskCount(), input.estimateShuffleWidth());
         double largestRowCount = largestShare * input.rowCount();
         if (input.locality().keepsGroupsTogether(keys)
@@ -120,7 +122,10 @@ final class RangeWindowPlanner {
             }
             results.add(castValue(result, call.resultType()));
         }
-        return planner.planStages(input, results, Math.min(MAX_BUCKET_COUNT, BUCKETS_PER_TASK * taskCount));
+        int bucketCount = Math.min(MAX_BUCKET_COUNT, BUCKETS_PER_TASK * taskCount);
+        return planner.edges.estimateRowCount(bucketCount) > MAX_EDGE_FRACTION * largestRowCount
+                ? null
+                : planner.planStages(input, results, bucketCount);
     }
 
     /** {@code results} refer to the stored columns by their positions, and to carry i by the index -1 - i. */
@@ -128,24 +133,37 @@ final class RangeWindowPlanner {
         int inputWidth = input.columns().size();
         List<Integer> groupColumns = new ArrayList<>(window.partitionColumns());
         groupColumns.add(inputWidth);
-        Subplan buckets = RangeBuckets.appendBuckets(input, window.orderBy().getFirst(), bucketCount);
+        int rowNumberColumn = -1;
+        int rowCountColumn = -1;
+        if (!edges.isEmpty()) {
+            rowNumberColumn = addPosition(WindowFunction.ROW_NUMBER).index();
+            rowCountColumn = addBucketCall(new WindowCall.Aggregated(RangeBuckets.COUNT_ROWS, ALL_ROWS))
+                    .index();
+        }
+        Subplan buckets = RangeBuckets.appendBuckets(
+                input, window.partitionColumns(), window.orderBy().getFirst(), bucketCount);
         buckets = buckets.repartitionRows(Lists.transform(groupColumns, buckets.columns()::get));
         Supplier<Subplan> scans = context.getSharedQueries()
                 .storeRows(
                         bucketCalls.isEmpty()
                                 ? buckets
                                 : buckets.addWindow(groupColumns, window.orderBy(), bucketCalls));
-        Subplan carried = planCarries(scans.get(), groupColumns);
-        Subplan joined = WindowTotalsPlanner.joinTotals(
-                scans.get(),
-                groupColumns,
-                carried.repartitionRows(carried.columns().subList(0, groupColumns.size())));
+        Subplan rows = edges.isEmpty()
+                ? scans.get()
+                : edges.correctRows(scans, groupColumns, rowNumberColumn, rowCountColumn, bucketCount);
+        Subplan joined = carries.isEmpty() ? rows : joinCarries(rows, scans.get(), groupColumns);
         List<Expression> outputs = new ArrayList<>(joined.columns().subList(0, inputWidth));
         for (Expression result : results) {
             outputs.add(Predicates.substituteColumns(
                     result, index -> joined.columns().get(index < 0 ? storedTypes.size() - 1 - index : index)));
         }
         return joined.addProjection(outputs);
+    }
+
+    private Subplan joinCarries(Subplan rows, Subplan storedRows, List<Integer> groupColumns) {
+        Subplan carried = planCarries(storedRows, groupColumns);
+        return WindowTotalsPlanner.joinTotals(
+                rows, groupColumns, carried.repartitionRows(carried.columns().subList(0, groupColumns.size())));
     }
 
     /** Returns a row for each bucket of each partition: its {@code groupColumns}, and the carries. */
@@ -187,8 +205,11 @@ final class RangeWindowPlanner {
         return combined.addProjection(outputs);
     }
 
-    /** Returns null if the result does not follow from results within the bucket, and carries. */
+    /** Returns null if the result does not follow from results within the bucket, carries and edges. */
     private @Nullable Expression deriveResult(WindowCall call) {
+        if (edges.tryAddCall(call, () -> addBucketCall(call).index())) {
+            return addBucketCall(call);
+        }
         if (call instanceof WindowCall.Aggregated aggregated) {
             return deriveAggregate(aggregated.call(), call.frame());
         }
@@ -210,9 +231,10 @@ final class RangeWindowPlanner {
                         resolveOperator("-", derivePosition(WindowFunction.RANK), createNumber(1)),
                         raiseToOne(resolveOperator("-", addCarry(ROW_COUNT, ALL_ROWS), createNumber(1))));
             case CUME_DIST -> {
-                AggregateCall count = new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
                 yield divideCounts(
-                        addEarlier(addBucketCall(new WindowCall.Aggregated(count, WindowFrame.DEFAULT)), ROW_COUNT),
+                        addEarlier(
+                                addBucketCall(new WindowCall.Aggregated(RangeBuckets.COUNT_ROWS, WindowFrame.DEFAULT)),
+                                ROW_COUNT),
                         addCarry(ROW_COUNT, ALL_ROWS));
             }
             case NTILE -> deriveTile(operands.get(builtin.argumentColumns().getFirst()));
@@ -230,9 +252,11 @@ final class RangeWindowPlanner {
     }
 
     private Expression derivePosition(WindowFunction function) {
-        return addEarlier(
-                addBucketCall(new WindowCall.Builtin(function, List.of(), WindowFrame.DEFAULT, DataType.BIGINT)),
-                ROW_COUNT);
+        return addEarlier(addPosition(function), ROW_COUNT);
+    }
+
+    private ColumnReference addPosition(WindowFunction function) {
+        return addBucketCall(new WindowCall.Builtin(function, List.of(), WindowFrame.DEFAULT, DataType.BIGINT));
     }
 
     /** The first {@code rowCount % tileCount} tiles have one more row than the others. */
@@ -258,6 +282,9 @@ final class RangeWindowPlanner {
 
     /** A sum of floats is excluded, because its rounding would depend on the buckets. */
     private @Nullable Expression deriveAggregate(AggregateCall call, WindowFrame frame) {
+        if (call.function() == AggregateFunction.AVG && call.resultType().kind() == TypeKind.NUMERIC) {
+            return deriveAverage(call, frame);
+        }
         boolean isExact = switch (call.function()) {
             case COUNT -> true;
             case SUM ->
@@ -279,6 +306,29 @@ final class RangeWindowPlanner {
             case CURRENT_ROW -> addEarlier(addBucketCall(new WindowCall.Aggregated(call, frame)), total);
             default -> null;
         };
+    }
+
+    /** The sum is NULL wherever the count is 0. */
+    private @Nullable Expression deriveAverage(AggregateCall average, WindowFrame frame) {
+        DataType sumType =
+                getResultType(AggregateFunction.SUM, average.argumentTypes().getFirst());
+        Expression sum = deriveAggregate(replaceFunction(average, AggregateFunction.SUM, sumType), frame);
+        Expression count = deriveAggregate(replaceFunction(average, AggregateFunction.COUNT, DataType.BIGINT), frame);
+        return sum == null || count == null
+                ? null
+                : resolveOperator(
+                        "/", castValue(sum, DataType.NUMERIC), castValue(raiseToOne(count), DataType.NUMERIC));
+    }
+
+    private static AggregateCall replaceFunction(AggregateCall call, AggregateFunction function, DataType resultType) {
+        return new AggregateCall(
+                function,
+                call.argumentColumns(),
+                call.argumentTypes(),
+                false,
+                call.filterColumn(),
+                List.of(),
+                resultType);
     }
 
     /** Combines {@code value}, a result within the bucket, with {@code total} of the earlier buckets. Either may be NULL. */
@@ -316,7 +366,7 @@ final class RangeWindowPlanner {
                 : getResultType(total.function, storedTypes.get(total.argumentColumns.getFirst()));
     }
 
-    private static DataType getResultType(AggregateFunction function, DataType argumentType) {
+    static DataType getResultType(AggregateFunction function, DataType argumentType) {
         return function == AggregateFunction.SUM
                 ? FunctionRegistry.resolveAggregate("sum", List.of(new ColumnReference(0, argumentType)))
                         .type()
