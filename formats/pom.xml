@@ -8,17 +8,13 @@
   </parent>
 
   <artifactId>gangway-formats</artifactId>
-  <description>Readers and writers of the COPY formats, and readers of CSV and Parquet files.</description>
+  <description>Readers and writers of the COPY formats, readers of CSV and Parquet files, and the Parquet writer.</description>
 
   <dependencies>
     <dependency>
       <groupId>gangway</groupId>
       <artifactId>gangway-expression</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.hardwood</groupId>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>gangway</groupId>
+      <artifactId>gangway-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gangway</groupId>
       <artifactId>gangway-objectstore</artifactId>
       <version>${project.version}</version>
     </dependency>

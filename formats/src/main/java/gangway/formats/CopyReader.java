@@ -90,6 +90,11 @@ public final class CopyReader {
         return skippedRowCount;
     }
 
+    /** Makes the consumer the owner of each batch. */
+    void emitOwnedBatches() {
+        reusesBuffers = false;
+    }
+
     boolean isBinary() {
         return options.isBinary();
     }
@@ -321,7 +326,7 @@ public final class CopyReader {
         }
     }
 
-    private void emitBatch() {
+    void emitBatch() {
         if (batchRowCount > 0) {
             consumer.accept(new Batch(
                     batchRowCount,

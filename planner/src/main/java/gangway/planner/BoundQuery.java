@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement. It may be used by one thread at a time. */
@@ -116,10 +117,15 @@ public final class BoundQuery {
      * a shard has no readable replica, and 40001 if a table was altered or dropped since the analysis.
      */
     public DistributedPlan planDistributed(ExecutionTarget target) {
-        Schedule schedule = schedulePlan(plan, target);
+        return planDistributed(target, UnaryOperator.identity());
+    }
+
+    DistributedPlan planDistributed(ExecutionTarget target, UnaryOperator<BoundPlan> extension) {
+        Schedule schedule = schedulePlan(extension.apply(plan), target);
         if (schedule == null) {
             BoundPlan fallback = statement.bindPlan(bindings, target.layout(), /* assumesColocation= */ false);
-            schedule = requireNonNull(schedulePlan(fallback, target), "a plan without co-location has no schedule");
+            schedule = requireNonNull(
+                    schedulePlan(extension.apply(fallback), target), "a plan without co-location has no schedule");
         }
         schedules.put(schedule.plan().getRootStage(), schedule);
         return schedule.plan();

@@ -3,12 +3,18 @@ package gangway.planner;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.external.ExportTarget;
 import gangway.plan.node.PlanNode;
+import gangway.planner.template.BoundPlan;
 import gangway.planner.template.StageTemplate;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that read or write object storage. */
 public final class ExternalPlans {
+    private static final double EXPORT_NANOS_PER_BYTE = 5;
+
     private ExternalPlans() {}
 
     /**
@@ -34,5 +40,17 @@ public final class ExternalPlans {
                                 rowBytes),
                         workers,
                         table == null ? null : Planner.adoptLayout(table, target));
+    }
+
+    /** Plans {@code query} with its last stage writing to {@code export}. */
+    public static DistributedPlan planExport(BoundQuery query, ExportTarget export, ExecutionTarget target) {
+        return query.planDistributed(target, plan -> {
+            List<StageTemplate> stages = new ArrayList<>(plan.stages());
+            StageTemplate last = stages.removeLast();
+            stages.add(last.withRoot(
+                    new PlanNode.ExternalWrite(last.root(), export),
+                    last.work() + EXPORT_NANOS_PER_BYTE * last.rowCount() * last.rowBytes()));
+            return new BoundPlan(stages, plan.scans(), null);
+        });
     }
 }

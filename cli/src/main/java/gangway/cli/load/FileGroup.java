@@ -3,11 +3,11 @@ package gangway.cli.load;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.formats.ColumnarConverter;
 import gangway.formats.CopyColumn;
 import gangway.formats.file.LoadException;
 import gangway.formats.file.SourceFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,16 +15,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Consecutive files with the same columns. They share one {@code COPY}, and thus one ticket and one set of segments. */
 final class FileGroup {
-    private static final Pattern ERROR_CONTEXT = Pattern.compile("COPY .+?, line (\\d{1,18})");
 
     private final List<CopyColumn> targets;
     private final List<DataType> batchTypes;
     private final List<SourceFile> files = new ArrayList<>();
-    private final NavigableMap<Long, Path> pathsByPrecedingRowCount = new TreeMap<>();
+    private final NavigableMap<Long, String> pathsByPrecedingRowCount = new TreeMap<>();
     private long sentRowCount;
 
     FileGroup(SourceFile firstFile, List<CopyColumn> targets) {
@@ -41,7 +39,7 @@ final class FileGroup {
     long copyFiles(Connection connection, String tableName) throws IOException, SQLException {
         CopyStream copy = CopyStream.openForInput(connection, tableName, targets, batchTypes);
         for (SourceFile file : files) {
-            pathsByPrecedingRowCount.put(sentRowCount, file.getPath());
+            pathsByPrecedingRowCount.put(sentRowCount, file.getName());
             file.readBatches(targets, batch -> sendBatch(copy, batch));
         }
         try {
@@ -63,7 +61,7 @@ final class FileGroup {
     /** Replaces the line of the {@code COPY} stream in the server's message with its file and row. */
     private LoadException createCopyError(SQLException exception) {
         String message = String.valueOf(exception.getMessage());
-        Matcher context = ERROR_CONTEXT.matcher(message);
+        Matcher context = ColumnarConverter.ERROR_CONTEXT.matcher(message);
         long lineNumber = context.find() ? Long.parseLong(context.group(1)) : 0;
         var file = pathsByPrecedingRowCount.lowerEntry(lineNumber);
         return new LoadException(

@@ -62,7 +62,7 @@ final class FileLoader {
                     .filter(column -> !targets.contains(column))
                     .forEach(column -> System.err.printf(
                             "%s has no column \"%s\"; its rows get the default value%n",
-                            file.getPath(), column.name()));
+                            file.getName(), column.name()));
             if (groups.isEmpty() || !groups.getLast().tryAddFile(file, targets)) {
                 groups.add(new FileGroup(file, targets));
             }

@@ -1,5 +1,7 @@
 package gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
@@ -22,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans work whose first stage reads or writes object storage, and divides its units among the workers by their sizes.
  *
- * @param listCandidates gives the workers that can perform a unit, or none if all can
+ * @param listCandidates gives the workers that can perform a unit; null if all can
  * @param table receives the rows, or is null if they go to the coordinator
  */
 public record ExternalPlanner(
         ExternalPlans.SourceStage source,
         List<? extends ExternalUnit> units,
-        Function<ExternalUnit, List<Integer>> listCandidates,
+        @Nullable Function<ExternalUnit, List<Integer>> listCandidates,
         @Nullable TableDefinition table)
         implements Function<ExecutionTarget, DistributedPlan> {
     /** A request to the store takes about as long as the transfer of this many bytes. */
@@ -36,7 +38,7 @@ public record ExternalPlanner(
 
     public static ExternalPlanner createForLoad(
             ExternalPlans.SourceStage source, List<? extends ExternalUnit> units, TableDefinition table) {
-        return new ExternalPlanner(source, units, _ -> List.of(), table);
+        return new ExternalPlanner(source, units, null, table);
     }
 
     @Override
@@ -59,8 +61,36 @@ public record ExternalPlanner(
         return divideUnits(Ints.asList(plan.stages().getFirst().workers()), Set.of());
     }
 
-    /** A unit whose candidates are all gone goes to another worker, which reports that it cannot perform it. */
     private Map<Integer, List<ExternalUnit>> divideUnits(List<Integer> workers, Set<Integer> avoidedWorkers) {
+        if (listCandidates != null) {
+            return divideAmongCandidates(workers, avoidedWorkers, listCandidates);
+        }
+        List<Integer> preferredWorkers = workers.stream()
+                .filter(worker -> !avoidedWorkers.contains(worker))
+                .toList();
+        return divideInOrder(preferredWorkers.isEmpty() ? workers : preferredWorkers);
+    }
+
+    /** Each worker gets consecutive units. In turns, one worker could get all those splits of a file that have a row group. */
+    private Map<Integer, List<ExternalUnit>> divideInOrder(List<Integer> workers) {
+        int workerCount = Math.min(workers.size(), units.size());
+        double bytesPerWorker =
+                (double) (ExternalUnit.sumBytes(units) + UNIT_OVERHEAD_BYTES * units.size()) / workerCount;
+        Map<Integer, List<ExternalUnit>> unitsByWorker = new HashMap<>();
+        workers.subList(0, workerCount).forEach(worker -> unitsByWorker.put(worker, new ArrayList<>()));
+        long precedingBytes = 0;
+        for (ExternalUnit unit : units) {
+            long byteCount = UNIT_OVERHEAD_BYTES + unit.countBytes();
+            requireNonNull(unitsByWorker.get(workers.get((int) ((precedingBytes + byteCount / 2.0) / bytesPerWorker))))
+                    .add(unit);
+            precedingBytes += byteCount;
+        }
+        return unitsByWorker;
+    }
+
+    /** A unit whose candidates are all gone goes to another worker, which reports that it cannot perform it. */
+    private Map<Integer, List<ExternalUnit>> divideAmongCandidates(
+            List<Integer> workers, Set<Integer> avoidedWorkers, Function<ExternalUnit, List<Integer>> listCandidates) {
         long[] bytesByWorker = new long[Collections.max(workers) + 1];
         avoidedWorkers.stream()
                 .filter(worker -> worker < bytesByWorker.length)

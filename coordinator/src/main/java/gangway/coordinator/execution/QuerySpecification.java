@@ -193,6 +193,9 @@ public record QuerySpecification(
     }
 
     private List<PastTable> listPastTables() {
+        if (work instanceof DistributedWork distributed && distributed.planner() instanceof ExportPlanner planner) {
+            return planner.query().getPastTables();
+        }
         return work instanceof DistributedWork distributed && distributed.planner() instanceof StatementPlanner planner
                 ? planner.query().getPastTables()
                 : List.of();

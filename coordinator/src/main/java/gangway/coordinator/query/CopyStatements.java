@@ -3,6 +3,8 @@ package gangway.coordinator.query;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
+import gangway.coordinator.external.ObjectExport;
+import gangway.coordinator.external.ObjectImport;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
@@ -10,9 +12,11 @@ import gangway.formats.ClientEncoding;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
+import gangway.formats.file.ParquetOptions;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.DataStatement;
+import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.Option;
 import gangway.sql.syntax.SqlText;
 import java.util.LinkedHashMap;
@@ -22,7 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** {@code COPY FROM STDIN} and {@code COPY TO STDOUT}. */
+/** {@code COPY} from and to the client or object storage. */
 public final class CopyStatements {
     private final SessionState session;
     private final QueryRunner queries;
@@ -33,13 +37,8 @@ public final class CopyStatements {
     }
 
     public StatementResult startCopyFrom(String sql, DataStatement.CopyFrom statement) {
-        session.getTransaction().requireWritable("COPY FROM");
-        session.synchronizeCatalog();
+        TableDefinition table = requireTarget(statement.table());
         CatalogView view = session.getCatalogView();
-        TableDefinition table = view.requireWritableTable(statement.table());
-        session.getRecorder().noteWrittenRelation(table.name());
-        view.getAccess().requirePrivilege(table, Privilege.INSERT);
-        session.getTransaction().recordUse(List.of(table));
         CopyOptions options = parseOptions(statement.options(), true);
         if (options.isStored()) {
             view.getAccess().requireAdministrator("use the COPY format \"stored\"");
@@ -50,6 +49,37 @@ public final class CopyStatements {
                 columns.size(),
                 options.isBinary(),
                 new CopyInput(table, columns, options, queries.createContext(view), buffer, session::sendNotice));
+    }
+
+    private TableDefinition requireTarget(ObjectName name) {
+        session.getTransaction().requireWritable("COPY FROM");
+        session.synchronizeCatalog();
+        CatalogView view = session.getCatalogView();
+        TableDefinition table = view.requireWritableTable(name);
+        session.getRecorder().noteWrittenRelation(table.name());
+        view.getAccess().requirePrivilege(table, Privilege.INSERT);
+        session.getTransaction().recordUse(List.of(table));
+        return table;
+    }
+
+    public StatementResult copyFromObjects(String sql, DataStatement.CopyFromObjects statement) {
+        TableDefinition table = requireTarget(statement.table());
+        Map<String, List<String>> options = indexOptions(statement.options());
+        boolean hasColumnList = !statement.columnNames().isEmpty();
+        var _ = ParquetOptions.parse(options, /* isInput= */ true, hasColumnList);
+        return new StatementResult.Command("COPY "
+                + new ObjectImport(session, new ExternalTickets(session, queries), statement.url())
+                        .loadRows(sql, table, selectColumns(table, statement.columnNames()), hasColumnList, options));
+    }
+
+    public StatementResult copyToObjects(
+            String sql, AnalyzedQuery query, List<@Nullable Object> parameters, DataStatement.CopyToObjects statement) {
+        ParquetOptions options = ParquetOptions.parse(
+                indexOptions(statement.options()), /* isInput= */ false, /* hasColumnList= */ false);
+        session.synchronizeCatalog();
+        return new StatementResult.Command("COPY "
+                + new ObjectExport(session, new ExternalTickets(session, queries), statement.url())
+                        .exportRows(sql, query, parameters, options.codec()));
     }
 
     public static boolean isBinary(DataStatement.CopyFrom statement) {

@@ -9,17 +9,24 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.SessionState;
+import gangway.plan.external.ExportTarget;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs work on object storage under a session's tickets. Each {@code authorization} is checked again at the grant. */
 public final class ExternalTickets {
+    /** {@code uploads} has the types {@link ExportTarget#UPLOAD_TYPES}. */
+    public record Export(ExportTarget target, List<List<@Nullable Object>> uploads) {}
+
     private final SessionState session;
+    private final QueryRunner queries;
     private final TicketClient tickets;
 
     public ExternalTickets(SessionState session, QueryRunner queries) {
         this.session = session;
+        this.queries = queries;
         tickets = queries.getTickets();
     }
 
@@ -39,6 +46,22 @@ public final class ExternalTickets {
             String sql, ExternalPlanner planner, List<DataType> types, Consumer<AccessControl> authorization) {
         try (RowStream rows = tickets.awaitRows(tickets.submitTask(sql, createWork(planner), authorization))) {
             return rows.collectRows(types);
+        }
+    }
+
+    /** Runs {@code query} until its rows are uploaded. */
+    public Export runExport(
+            String sql,
+            AnalyzedQuery query,
+            List<@Nullable Object> parameters,
+            Function<List<ResultColumn>, ExportTarget> describeTarget,
+            Consumer<AccessControl> authorization) {
+        TicketClient.Export export = new TicketClient.Export(describeTarget, authorization);
+        TicketClient.SubmittedQuery submitted = tickets.submitExport(sql, queries.bindQuery(query, parameters), export);
+        try (RowStream rows = tickets.awaitRows(submitted.handle())) {
+            List<List<@Nullable Object>> uploads = rows.collectRows(ExportTarget.UPLOAD_TYPES);
+            queries.recordUnplannedTables(submitted);
+            return new Export(export.getTarget(submitted.getInvocation()), uploads);
         }
     }
 

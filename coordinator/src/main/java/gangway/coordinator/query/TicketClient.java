@@ -16,6 +16,7 @@ import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.execution.ExportPlanner;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
@@ -33,6 +34,7 @@ import gangway.coordinator.state.Settings;
 import gangway.engine.vector.BatchSizes;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.external.ExportTarget;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
@@ -54,6 +57,13 @@ final class TicketClient {
     record SubmittedQuery(QueryRequest request, QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
         QueryInvocation getInvocation() {
             return requireNonNull(latestInvocation.get());
+        }
+    }
+
+    /** The columns of a query may change until its grant, so {@code describeTarget} takes them. */
+    record Export(Function<List<ResultColumn>, ExportTarget> describeTarget, Consumer<AccessControl> authorization) {
+        ExportTarget getTarget(QueryInvocation invocation) {
+            return describeTarget.apply(invocation.query().getColumns());
         }
     }
 
@@ -114,7 +124,35 @@ final class TicketClient {
                         invocation,
                         session.getTransaction().captureView(),
                         session.getSettings(),
-                        latestInvocation)),
+                        latestInvocation,
+                        null)),
+                latestInvocation);
+    }
+
+    /** Submits a query whose rows go to object storage. No other coordinator can adopt it, and its result describes the uploads. */
+    SubmittedQuery submitExport(String sql, QueryInvocation invocation, Export export) {
+        Settings settings = session.getSettings();
+        QueryRequest request = session.getRecorder()
+                .describeTicket(
+                        createRequest(
+                                invocation.view(),
+                                sql,
+                                List.of(),
+                                List.of(),
+                                null,
+                                /* isWrite= */ false,
+                                settings.getExecutionValues()),
+                        null);
+        AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
+        return new SubmittedQuery(
+                request,
+                submitSpecification(specifyQuery(
+                        request,
+                        invocation,
+                        session.getTransaction().captureView(),
+                        settings,
+                        latestInvocation,
+                        export)),
                 latestInvocation);
     }
 
@@ -123,7 +161,8 @@ final class TicketClient {
             QueryInvocation invocation,
             TransactionView transaction,
             Settings settings,
-            AtomicReference<QueryInvocation> latestInvocation) {
+            AtomicReference<QueryInvocation> latestInvocation,
+            @Nullable Export export) {
         latestInvocation.set(invocation);
         invocation.bound().recordKeyUses(session.getServices().planner().getKeyUsage());
         return new QuerySpecification(
@@ -133,13 +172,21 @@ final class TicketClient {
                 invocation.describeReadRelations(),
                 transaction,
                 settings.getStatementTimeoutMillis(),
-                invocation.createDistributedWork(settings),
+                export == null
+                        ? invocation.createDistributedWork(settings)
+                        : new QuerySpecification.DistributedWork(
+                                new ExportPlanner(invocation.bound(), export.getTarget(invocation)),
+                                settings.getMaxThreadsPerWorker(),
+                                null),
                 catalog -> {
                     CatalogView view = session.createCatalogView(catalog, settings);
                     if (!invocation.isCurrent(view)) {
                         return false;
                     }
                     invocation.query().checkPrivileges(view);
+                    if (export != null) {
+                        export.authorization().accept(view.getAccess());
+                    }
 
                     return true;
                 },
@@ -148,7 +195,8 @@ final class TicketClient {
                         rebinder.apply(invocation, session.createCatalogView(catalog, settings)),
                         transaction,
                         settings,
-                        latestInvocation));
+                        latestInvocation,
+                        export));
     }
 
     /** Submits a write of rows that come from the coordinator. */

@@ -117,6 +117,7 @@ final class StatementDispatcher {
         NestedStatement nested = switch (syntax) {
             case DataStatement.Explain explain -> explain.target();
             case DataStatement.CopyTo copy -> copy.query();
+            case DataStatement.CopyToObjects copy -> copy.query();
             case SchemaStatement.CreateTableAs create -> create.query();
             case SessionStatement.DeclareCursor declare -> declare.query();
             default -> null;
@@ -252,6 +253,11 @@ final class StatementDispatcher {
                         .executeStatement(statement, prepared.parameterTypes(), parameters));
             case AdministrationStatement statement ->
                 new StatementResult.Command(new AdministrationStatements(session, queries).executeStatement(statement));
+            case DataStatement.CopyFromObjects copy ->
+                new CopyStatements(session, queries).copyFromObjects(prepared.sql(), copy);
+            case DataStatement.CopyToObjects copy ->
+                new CopyStatements(session, queries)
+                        .copyToObjects(prepared.sql(), prepared.requireQuery(), parameters, copy);
             case DataStatement.CopyFrom copy ->
                 new CopyStatements(session, queries).startCopyFrom(prepared.sql(), copy);
             case DataStatement.CopyTo copy ->

@@ -39,6 +39,7 @@ final class WriteRecorder {
             case Query _,
                     SessionStatement _,
                     DataStatement.CopyTo _,
+                    DataStatement.CopyToObjects _,
                     DataStatement.Explain _,
                     SchemaStatement.Maintain _,
                     AdministrationStatement.AlterTicket _,

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Accessors and constructors of the json and jsonb types. */
-final class JsonFunctions {
+public final class JsonFunctions {
     private JsonFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
@@ -243,7 +243,8 @@ final class JsonFunctions {
         return convertToJson(row.getType(index), row.getValue(index), row.getSession());
     }
 
-    private static String convertToJson(DataType type, @Nullable Object value, SessionValues session) {
+    /** Returns the result of {@code to_json}, with JSON's null for NULL. */
+    public static String convertToJson(DataType type, @Nullable Object value, SessionValues session) {
         if (value == null || value instanceof Boolean) {
             return String.valueOf(value);
         }

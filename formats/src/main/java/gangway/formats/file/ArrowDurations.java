@@ -1,8 +1,9 @@
 package gangway.formats.file;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -20,9 +21,9 @@ final class ArrowDurations {
 
     private ArrowDurations() {}
 
-    /** Returns the unit of each column of durations, or of lists of them, by the column's name. */
-    static Map<String, TimeUnit> findUnits(Map<String, String> fileMetadata) {
-        Map<String, TimeUnit> units = new HashMap<>();
+    /** Returns the unit of each leaf of durations, by its column's name and its index among that column's leaves. */
+    static Table<String, Integer, TimeUnit> findUnits(Map<String, String> fileMetadata) {
+        Table<String, Integer, TimeUnit> units = HashBasedTable.create();
         String encodedSchema = fileMetadata.get("ARROW:schema");
         if (encodedSchema == null) {
             return units;
@@ -33,11 +34,20 @@ final class ArrowDurations {
         Schema schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
         for (int index = 0; index < schema.fieldsLength(); index++) {
             Field field = schema.fields(index);
-            Field leaf = field.childrenLength() == 1 ? field.children(0) : field;
-            if (leaf.typeType() == Type.Duration) {
-                units.put(field.name(), UNITS.get(((Duration) leaf.type(new Duration())).unit()));
-            }
+            var _ = addUnits(field, 0, units.row(field.name()));
         }
         return units;
+    }
+
+    /** Returns the index of the leaf after those of {@code field}, whose first has {@code leafIndex}. */
+    private static int addUnits(Field field, int leafIndex, Map<Integer, TimeUnit> units) {
+        if (field.typeType() == Type.Duration) {
+            units.put(leafIndex, UNITS.get(((Duration) field.type(new Duration())).unit()));
+        }
+        int nextIndex = field.childrenLength() == 0 ? leafIndex + 1 : leafIndex;
+        for (int index = 0; index < field.childrenLength(); index++) {
+            nextIndex = addUnits(field.children(index), nextIndex, units);
+        }
+        return nextIndex;
     }
 }

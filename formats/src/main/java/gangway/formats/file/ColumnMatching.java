@@ -120,7 +120,7 @@ public final class ColumnMatching {
         if (!file.hasColumnNames()) {
             if (file.getColumns().size() != tableColumns.size()) {
                 throw new LoadException("%s has %s columns, but the table has %s"
-                        .formatted(file.getPath(), file.getColumns().size(), tableColumns.size()));
+                        .formatted(file.getName(), file.getColumns().size(), tableColumns.size()));
             }
             return tableColumns;
         }
@@ -128,16 +128,18 @@ public final class ColumnMatching {
         for (CopyColumn column : file.getColumns()) {
             List<CopyColumn> matches = findMatches(column.name(), tableColumns);
             if (matches.size() != 1) {
-                throw new LoadException("%s: column %s matches %s of the table's columns %s"
-                        .formatted(
-                                file.getPath(),
-                                LoadException.quoteText(column.name()),
-                                matches.isEmpty() ? "none" : "several",
-                                Lists.transform(tableColumns, CopyColumn::name)));
+                throw new LoadException(
+                        "%s: column %s matches %s of the table's columns %s"
+                                .formatted(
+                                        file.getName(),
+                                        LoadException.quoteText(column.name()),
+                                        matches.isEmpty() ? "none" : "several",
+                                        Lists.transform(tableColumns, CopyColumn::name)),
+                        /* isUnknownColumn= */ matches.isEmpty());
             }
             if (targets.contains(matches.getFirst())) {
                 throw new LoadException("%s has two columns named %s"
-                        .formatted(file.getPath(), LoadException.quoteText(column.name())));
+                        .formatted(file.getName(), LoadException.quoteText(column.name())));
             }
             targets.add(matches.getFirst());
         }

@@ -86,8 +86,8 @@ final class CsvFile implements SourceFile {
     }
 
     @Override
-    public Path getPath() {
-        return path;
+    public String getName() {
+        return path.toString();
     }
 
     @Override

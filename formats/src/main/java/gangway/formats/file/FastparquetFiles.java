@@ -97,18 +97,19 @@ final class FastparquetFiles {
     }
 
     /** Opens a reader that has only the metadata of {@code path}. */
-    static ParquetFileReader openFooter(Path path) throws IOException {
+    static ParquetFileReader openFooter(Path path, HardwoodContext decoders) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         output.write(MAGIC);
         try (FileChannel input = FileChannel.open(path)) {
             writeFooter(readFooter(input), new CountingOutputStream(output));
         }
-        return ParquetFileReader.open(InputFile.of(ByteBuffer.wrap(output.toByteArray())));
+        return ParquetFileReader.open(InputFile.of(ByteBuffer.wrap(output.toByteArray())), decoders);
     }
 
     /** Opens a temporary copy of {@code path} without the padding, and unlinks it. */
-    static ParquetFileReader openUnpaddedCopy(Path path, HardwoodContext decoders) throws IOException {
-        Path copyPath = Files.createTempFile("gangway-load-", ".parquet");
+    static ParquetFileReader openUnpaddedCopy(Path path, Path temporaryDirectory, HardwoodContext decoders)
+            throws IOException {
+        Path copyPath = Files.createTempFile(temporaryDirectory, "gangway-load-", ".parquet");
         try {
             try (FileChannel input = FileChannel.open(path);
                     var output = new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(copyPath)))) {

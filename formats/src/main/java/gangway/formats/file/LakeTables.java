@@ -1,8 +1,10 @@
 package gangway.formats.file;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
  * Refuses the files of a Delta Lake, Hudi, Iceberg, Paimon or transactional Hive table, and of a Spark stream's output. Only the
  * table's metadata says which files and rows are current, so its files also hold deleted, replaced and uncommitted rows.
  */
-final class LakeTables {
+public final class LakeTables {
     /** Hudi puts the last one in each partition's directory. */
     private static final List<String> MARKER_NAMES = List.of(
             "_delta_log",
@@ -33,6 +35,40 @@ final class LakeTables {
     private static final List<String> FOOTER_KEYS = List.of("iceberg.schema", "org.apache.hudi.bloomfilter");
 
     private final Set<Path> checkedDirectories = new HashSet<>();
+
+    /** Returns the prefixes, relative to a directory of object storage, under which a table in that directory has its metadata. */
+    public static List<String> listMetadataPrefixes() {
+        return List.of("_delta_log/", "_spark_metadata/", ".hoodie", "metadata/", "snapshot/");
+    }
+
+    /** Refuses the objects at {@code fileUrls} if {@code otherUrls}, which include them, show that one is under a table's directory. */
+    public static void requireOutsideOfTables(List<String> fileUrls, List<String> otherUrls) throws LoadException {
+        Map<String, String> evidenceByDirectory = new HashMap<>();
+        for (String url : otherUrls) {
+            List<String> names = Splitter.on('/').splitToList(url);
+            for (int index = 1; index < names.size(); index++) {
+                String next = index + 1 < names.size() ? names.get(index + 1) : "";
+                if (MARKER_NAMES.contains(names.get(index))
+                        || (!next.isEmpty()
+                                && HIVE_WRITE_DIRECTORY_NAME
+                                        .matcher(names.get(index))
+                                        .matches())
+                        || (names.get(index).equals("metadata")
+                                && ICEBERG_METADATA_NAME.matcher(next).matches())
+                        || (names.get(index).equals("snapshot")
+                                && PAIMON_SNAPSHOT_NAME.matcher(next).matches())) {
+                    evidenceByDirectory.putIfAbsent(String.join("/", names.subList(0, index)), url);
+                }
+            }
+        }
+        for (String url : fileUrls) {
+            for (int end = url.lastIndexOf('/'); end > 0; end = url.lastIndexOf('/', end - 1)) {
+                if (evidenceByDirectory.get(url.substring(0, end)) instanceof String evidence) {
+                    throw createError(url, evidence);
+                }
+            }
+        }
+    }
 
     /** Refuses an entry of a directory that is a table's metadata. */
     static void requireNoMetadata(Path entry) throws LoadException {

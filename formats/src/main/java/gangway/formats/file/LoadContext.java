@@ -12,18 +12,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** The files of one load, and what they share: the options, and the unit of each column's numbers. */
 public final class LoadContext {
     public final FileOptions options;
+    final Path temporaryDirectory;
+
     private final Consumer<String> noticeSink;
     private final List<SourceFile> files = new ArrayList<>();
     private final Map<String, String> unitsByColumnName = new HashMap<>();
     private final LakeTables lakeTables = new LakeTables();
+    private LongConsumer valueReserver = _ -> {};
 
     /** {@code noticeSink} gets lines for the user: progress, skipped titles, and why a column is text. */
     public LoadContext(FileOptions options, Consumer<String> noticeSink) {
+        this(options, noticeSink, Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    LoadContext(FileOptions options, Consumer<String> noticeSink, Path temporaryDirectory) {
+        this.temporaryDirectory = temporaryDirectory;
         this.noticeSink = noticeSink;
         this.options = options;
     }
@@ -47,6 +56,15 @@ public final class LoadContext {
 
     public List<SourceFile> getFiles() {
         return files;
+    }
+
+    void setValueReserver(LongConsumer reserver) {
+        valueReserver = reserver;
+    }
+
+    /** Precedes the copying of values, which a dictionary may make far larger than their file. */
+    void reserveValues(long byteCount) {
+        valueReserver.accept(byteCount);
     }
 
     void sendNotice(String line) {
@@ -88,7 +106,7 @@ public final class LoadContext {
                 return new CsvFile(path, this);
             }
             lakeTables.requireOutsideOfTable(path);
-            return new ParquetFile(path, this);
+            return new ParquetFile(path, path.toString(), RowGroupRange.WHOLE_FILE, _ -> true, this);
         }
     }
 }

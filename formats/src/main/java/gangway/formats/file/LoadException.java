@@ -6,12 +6,25 @@ import java.io.IOException;
 
 /** A reason why nothing was loaded. The command prints its message, as it does for any {@link IOException}. */
 public final class LoadException extends IOException {
+    private final boolean isUnknownColumn;
+
     public LoadException(String message) {
+        this(message, false);
+    }
+
+    LoadException(String message, boolean isUnknownColumn) {
         super(message);
+        this.isUnknownColumn = isUnknownColumn;
     }
 
     public LoadException(String message, Throwable cause) {
         super(message, cause);
+        isUnknownColumn = false;
+    }
+
+    /** Returns whether the reason is a column of a file that the table lacks. */
+    boolean isUnknownColumn() {
+        return isUnknownColumn;
     }
 
     static String describeValue(long lineNumber, String text) {

@@ -43,19 +43,22 @@ final class ParquetColumn {
     final DataType type;
     private final ColumnSchema schema;
     /** The element type of a list, and otherwise {@link #type}. */
-    private final DataType leafType;
+    final DataType leafType;
     /** Null unless the values are durations. */
     private final @Nullable TimeUnit durationUnit;
 
     private final WriterCalendar calendar;
+    private final LoadContext context;
     /** The text of {@code --null}, if any. */
     private final byte @Nullable [] nullText;
 
-    ParquetColumn(
-            ColumnSchema schema, @Nullable TimeUnit durationUnit, WriterCalendar calendar, @Nullable String nullText)
+    ParquetColumn(ColumnSchema schema, @Nullable TimeUnit durationUnit, WriterCalendar calendar, LoadContext context)
             throws LoadException {
         this.calendar = calendar;
-        this.nullText = nullText == null ? null : nullText.getBytes(StandardCharsets.UTF_8);
+        this.context = context;
+        nullText = context.options.nullText() == null
+                ? null
+                : context.options.nullText().getBytes(StandardCharsets.UTF_8);
         this.schema = schema;
         this.durationUnit = schema.type() == PhysicalType.INT64 ? durationUnit : null;
         name = schema.fieldPath().topLevelName();
@@ -63,6 +66,15 @@ final class ParquetColumn {
         type = schema.maxRepetitionLevel() == 0
                 ? leafType
                 : DataType.ofArray(leafType.equals(DataType.UNKNOWN) ? DataType.TEXT : leafType);
+    }
+
+    /** Returns the column's index among the leaves of its file. */
+    int getIndex() {
+        return schema.columnIndex();
+    }
+
+    void reserveBytes(long byteCount) {
+        context.reserveValues(byteCount);
     }
 
     /** INT96 does not say whether it has a zone. Writers store an instant in UTC, so {@code --time-zone} does not apply. */
@@ -83,6 +95,7 @@ final class ParquetColumn {
             return convertLeaves(reader, locator);
         }
         int[] offsets = reader.getLayerOffsets(0);
+        reserveBytes((long) Long.BYTES * reader.getValueCount());
         Vector elements = convertLeaves(
                 reader,
                 index -> locator.apply((int) Arrays.stream(offsets)
@@ -100,7 +113,8 @@ final class ParquetColumn {
         return lists.build();
     }
 
-    private Vector convertLeaves(ColumnReader reader, IntFunction<String> locator) throws LoadException {
+    /** Returns the values of the reader's current batch without their lists and structs. {@code locator} describes a value's index. */
+    Vector convertLeaves(ColumnReader reader, IntFunction<String> locator) throws LoadException {
         Vector identicalVector = wrapIdenticalValues(reader);
         if (identicalVector != null) {
             return identicalVector;
@@ -211,6 +225,11 @@ final class ParquetColumn {
             }
             case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
                 BinaryValues values = reader.getBinaryValues();
+                long byteCount = 0;
+                for (int index = 0; index < reader.getValueCount(); index++) {
+                    byteCount += reader.getLeafValidity().isNull(index) ? 0 : values.end(index) - values.start(index);
+                }
+                reserveBytes(byteCount);
                 yield rowIndex ->
                         appendBinary(values.buffer(rowIndex), values.start(rowIndex), values.end(rowIndex), builder);
             }

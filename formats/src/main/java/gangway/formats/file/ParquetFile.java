@@ -1,6 +1,11 @@
 package gangway.formats.file;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
+import com.google.common.io.Closer;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
@@ -8,6 +13,7 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
@@ -22,19 +28,23 @@ import gangway.columnar.Vector;
 import gangway.expression.kernel.Casts;
 import gangway.expression.value.Integers;
 import gangway.formats.CopyColumn;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file whose columns are scalars or lists of scalars. */
+/** A Parquet file, or some of its row groups. */
 final class ParquetFile implements SourceFile {
     /** The field keeps the logger, and with it the level, from being collected. */
     private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
@@ -50,61 +60,112 @@ final class ParquetFile implements SourceFile {
     }
 
     private final Path path;
+    private final String name;
     private final LoadContext context;
-    private final List<ParquetColumn> columns = new ArrayList<>();
-    private final long rowCount;
+    private final List<ParquetField> fields = new ArrayList<>();
+    private final boolean hasSkippedFields;
+    private final long fileRowCount;
+    private final RowGroupRange rowGroups;
     private final boolean hasPaddedPages;
     private final PandasMetadata.@Nullable RangeIndex rangeIndex;
 
-    ParquetFile(Path path, LoadContext context) throws IOException {
+    /**
+     * Reads the footer.
+     *
+     * @param offsets selects the row groups. Those that fastparquet has written are read together, by the range that starts the file.
+     * @param isLoaded selects the columns by name
+     */
+    ParquetFile(Path path, String name, Range<Long> offsets, Predicate<String> isLoaded, LoadContext context)
+            throws IOException {
         this.path = path;
+        this.name = name;
         this.context = context;
         boolean isFromFastparquet = FastparquetFiles.isFromFastparquet(path);
-        try (ParquetFileReader reader =
-                isFromFastparquet ? FastparquetFiles.openFooter(path) : ParquetFileReader.open(InputFile.of(path))) {
+        try (HardwoodContext decoders = HardwoodContext.create(/* threads= */ 0);
+                ParquetFileReader reader = isFromFastparquet
+                        ? FastparquetFiles.openFooter(path, decoders)
+                        : ParquetFileReader.open(InputFile.of(path), decoders)) {
             FileSchema fileSchema = reader.getFileSchema();
             Map<String, String> fileMetadata = reader.getFileMetaData().keyValueMetadata();
             LakeTables.requirePlainFooter(fileMetadata);
-            Map<String, TimeUnit> durationUnits = ArrowDurations.findUnits(fileMetadata);
-            for (ColumnSchema schema : fileSchema.getColumns()) {
-                String name = schema.fieldPath().topLevelName();
-                if (schema.maxRepetitionLevel() > 1
-                        || (fileSchema.getField(name) instanceof SchemaNode.GroupNode group
-                                && (!group.isList() || group.getListElement() instanceof SchemaNode.GroupNode))) {
-                    throw new LoadException("column %s is a map, a struct or a nested list, which is not supported"
-                            .formatted(LoadException.quoteText(name)));
+            List<RowGroup> allRowGroups = reader.getFileMetaData().rowGroups();
+            for (RowGroup rowGroup : allRowGroups) {
+                if (rowGroup.numRows() != 0
+                        && !rowGroup.columns().isEmpty()
+                        && RowGroupRange.getMidpoint(rowGroup) < 0) {
+                    throw new LoadException("the footer is damaged: a row group has a negative offset or size");
                 }
-                // fastparquet labels durations, and nothing else, as times of day.
-                boolean isDuration = isFromFastparquet && schema.logicalType() instanceof LogicalType.TimeType;
-                columns.add(new ParquetColumn(
-                        schema,
-                        isDuration ? TimeUnit.MICROSECONDS : durationUnits.get(name),
-                        WriterCalendar.forColumn(schema, fileSchema.getName(), fileMetadata),
-                        context.options.nullText()));
-            }
-            for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
-                if (rowGroup.columns().size() != columns.size()) {
+                if (rowGroup.columns().size() != fileSchema.getColumnCount()) {
                     throw new LoadException("the footer is damaged: a row group has %s columns, but the schema has %s"
-                            .formatted(rowGroup.columns().size(), columns.size()));
+                            .formatted(rowGroup.columns().size(), fileSchema.getColumnCount()));
                 }
             }
-            boolean hasTwoWriters = !isFromFastparquet
-                    && !reader.getFileMetaData().rowGroups().isEmpty()
-                    && FastparquetFiles.hasAppendedRowGroups(path);
+            addFields(fileSchema, fileMetadata, isLoaded, isFromFastparquet);
+            hasSkippedFields =
+                    fields.size() < fileSchema.getRootNode().children().size();
+            boolean hasTwoWriters =
+                    !isFromFastparquet && !allRowGroups.isEmpty() && FastparquetFiles.hasAppendedRowGroups(path);
             if (hasTwoWriters) {
                 FastparquetFiles.requireAppendableTypes(fileSchema);
             }
             hasPaddedPages = isFromFastparquet || hasTwoWriters;
-            rangeIndex = PandasMetadata.requireStoredValues(fileMetadata, columns, isFromFastparquet);
-            rowCount = reader.getFileMetaData().numRows();
+            rangeIndex = PandasMetadata.requireStoredValues(
+                    fileMetadata,
+                    fields.stream()
+                            .flatMap(field -> Stream.ofNullable(field.findSimpleColumn()))
+                            .toList(),
+                    isFromFastparquet);
+            fileRowCount = reader.getFileMetaData().numRows();
+            rowGroups = hasPaddedPages
+                    ? RowGroupRange.select(offsets.contains(0L) ? allRowGroups : List.of(), RowGroupRange.WHOLE_FILE)
+                    : RowGroupRange.select(allRowGroups, offsets);
+            long groupRowCount =
+                    allRowGroups.stream().mapToLong(RowGroup::numRows).sum();
+            if (groupRowCount != fileRowCount) {
+                throw createCountError(groupRowCount, fileRowCount);
+            }
         } catch (IOException | RuntimeException exception) {
             throw createReadError(exception);
         }
     }
 
+    private void addFields(
+            FileSchema fileSchema,
+            Map<String, String> fileMetadata,
+            Predicate<String> isLoaded,
+            boolean isFromFastparquet)
+            throws LoadException {
+        Table<String, Integer, TimeUnit> durationUnits = ArrowDurations.findUnits(fileMetadata);
+        for (SchemaNode node : fileSchema.getRootNode().children()) {
+            if (!isLoaded.test(node.name())) {
+                continue;
+            }
+            NestedValues.requireSupported(node, node.name());
+            List<ParquetColumn> leaves = new ArrayList<>();
+            for (ColumnSchema schema : ParquetField.listLeaves(node)) {
+                // fastparquet labels durations, and nothing else, as times of day.
+                boolean isDuration = isFromFastparquet && schema.logicalType() instanceof LogicalType.TimeType;
+                leaves.add(new ParquetColumn(
+                        schema,
+                        isDuration ? TimeUnit.MICROSECONDS : durationUnits.get(node.name(), leaves.size()),
+                        WriterCalendar.forColumn(schema, fileSchema.getName(), fileMetadata),
+                        context));
+            }
+            fields.add(new ParquetField(node, leaves));
+        }
+    }
+
     @Override
-    public Path getPath() {
-        return path;
+    public String getName() {
+        return name;
+    }
+
+    RowGroupRange getRowGroups() {
+        return rowGroups;
+    }
+
+    boolean hasPaddedPages() {
+        return hasPaddedPages;
     }
 
     @Override
@@ -114,8 +175,8 @@ final class ParquetFile implements SourceFile {
 
     @Override
     public List<CopyColumn> getColumns() {
-        return columns.stream()
-                .map(column -> new CopyColumn(column.name, column.type, true))
+        return fields.stream()
+                .map(field -> new CopyColumn(field.getName(), field.getType(), true))
                 .toList();
     }
 
@@ -123,57 +184,134 @@ final class ParquetFile implements SourceFile {
     @Override
     public List<DataType> getBatchTypes(List<CopyColumn> targets) {
         return Streams.zip(
-                        columns.stream(),
+                        fields.stream(),
                         targets.stream(),
-                        (column, target) -> createConverter(column, target) == null
-                                ? column.getTypeFor(target.type())
+                        (field, target) -> createConverter(field, target) == null
+                                ? field.getTypeFor(target.type())
                                 : target.type())
                 .toList();
     }
 
     @Override
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
+        LoadProgress progress = new LoadProgress("Loading", path, context);
+        try (Cursor cursor = openCursor(targets, Runtime.getRuntime().availableProcessors(), 8 * Batch.MAX_ROW_COUNT)) {
+            for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+                sink.acceptBatch(batch);
+                progress.reportProgress(cursor.readCount, rowGroups.rowCount());
+            }
+        }
+    }
+
+    /** With a {@code threadCount} of 0, the cursor decodes on the calling thread. */
+    Cursor openCursor(List<CopyColumn> targets, int threadCount, int batchRowCount) throws IOException {
         List<@Nullable FieldConverter> converters = new ArrayList<>();
         for (int index = 0; index < targets.size(); index++) {
-            requireConvertible(columns.get(index), targets.get(index).type());
-            converters.add(createConverter(columns.get(index), targets.get(index)));
+            requireConvertible(fields.get(index), targets.get(index).type());
+            converters.add(createConverter(fields.get(index), targets.get(index)));
         }
-        LoadProgress progress = new LoadProgress("Loading", path, context);
-        long readCount = 0;
-        try (HardwoodContext decoders =
-                        ParquetCodecs.createContext(Runtime.getRuntime().availableProcessors());
-                ParquetFileReader reader = hasPaddedPages
-                        ? FastparquetFiles.openUnpaddedCopy(path, decoders)
-                        : ParquetFileReader.open(InputFile.of(path), decoders);
-                ColumnReaders readers = reader.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(8 * Batch.MAX_ROW_COUNT)
-                        .build()) {
-            while (readers.nextBatch()) {
-                Vector[] vectors = new Vector[columns.size()];
-                for (int index = 0; index < vectors.length; index++) {
-                    vectors[index] = readVector(
-                            columns.get(index),
-                            targets.get(index).type(),
-                            readers.getColumnReader(index),
-                            converters.get(index),
-                            readCount);
-                    if (converters.get(index) == null) {
-                        recordPlainNumbers(targets.get(index), vectors[index], readers.getRecordCount());
-                    }
-                }
-                sink.acceptBatch(new Batch(readers.getRecordCount(), vectors));
-                readCount += readers.getRecordCount();
-                progress.reportProgress(readCount, rowCount);
+        Closer resources = Closer.create();
+        try {
+            HardwoodContext decoders = ParquetCodecs.createContext(threadCount);
+            resources.register(decoders::close);
+            ParquetFileReader reader = resources.register(
+                    hasPaddedPages
+                            ? FastparquetFiles.openUnpaddedCopy(path, context.temporaryDirectory, decoders)
+                            : ParquetFileReader.open(InputFile.of(path), decoders));
+            ParquetFileReader.ColumnReadersBuilder builder = reader.buildColumnReaders(
+                            hasSkippedFields
+                                    ? ColumnProjection.columns(fields.stream()
+                                            .map(ParquetField::getName)
+                                            .toArray(String[]::new))
+                                    : ColumnProjection.all())
+                    .batchSize(batchRowCount);
+            Range<Long> offsets = rowGroups.offsets();
+            if (!offsets.equals(RowGroupRange.WHOLE_FILE)) {
+                builder.filter(RowGroupPredicate.byteRange(offsets.lowerEndpoint(), offsets.upperEndpoint()));
             }
-        } catch (LoadException exception) {
-            throw exception;
-        } catch (IOException
-                | RuntimeException exception) { // Hardwood reports corrupt pages with unchecked exceptions.
+            return new Cursor(targets, converters, resources.register(builder.build()), resources);
+        } catch (IOException | RuntimeException exception) {
+            resources.close();
             throw createReadError(exception);
         }
-        if (readCount != rowCount) {
-            throw new LoadException(
-                    "%s is corrupt: it has %s rows, but its footer states %s".formatted(path, readCount, rowCount));
+    }
+
+    /** Reads the selected row groups in the types of {@link #getBatchTypes}. */
+    final class Cursor implements Closeable {
+        private final List<CopyColumn> targets;
+        private final List<@Nullable FieldConverter> converters;
+        private final ColumnReaders readers;
+        private final Map<Integer, ColumnReader> readersByLeafIndex = new HashMap<>();
+        private final Closer resources;
+        private long readCount;
+
+        private Cursor(
+                List<CopyColumn> targets,
+                List<@Nullable FieldConverter> converters,
+                ColumnReaders readers,
+                Closer resources) {
+            this.targets = targets;
+            this.converters = converters;
+            this.readers = readers;
+            this.resources = resources;
+            for (int index = 0; index < readers.getColumnCount(); index++) {
+                ColumnReader reader = readers.getColumnReader(index);
+                readersByLeafIndex.put(reader.getColumnSchema().columnIndex(), reader);
+            }
+        }
+
+        /** Returns a borrowed batch, or null at the end. */
+        @Nullable
+        Batch readBatch() throws LoadException {
+            try {
+                if (!readers.nextBatch()) {
+                    if (readCount != rowGroups.rowCount()) {
+                        throw createReadError(createCountError(readCount, rowGroups.rowCount()));
+                    }
+                    return null;
+                }
+                Vector[] vectors = new Vector[fields.size()];
+                for (int index = 0; index < vectors.length; index++) {
+                    vectors[index] = readVector(index);
+                }
+                readCount += readers.getRecordCount();
+                return new Batch(readers.getRecordCount(), vectors);
+            } catch (LoadException exception) {
+                throw exception;
+            } catch (IOException
+                    | RuntimeException exception) { // Hardwood reports corrupt pages with unchecked exceptions.
+                throw createReadError(exception);
+            }
+        }
+
+        private Vector readVector(int fieldIndex) throws LoadException {
+            ParquetField field = fields.get(fieldIndex);
+            CopyColumn target = targets.get(fieldIndex);
+            int rowCount = readers.getRecordCount();
+            long precedingRowCount = rowGroups.precedingRowCount() + readCount;
+            IntFunction<String> locator = rowIndex -> name + ", row " + (precedingRowCount + rowIndex + 1);
+            DataType type = field.getTypeFor(target.type());
+            Vector vector =
+                    field.convertBatch(target.type(), index -> requireNonNull(readersByLeafIndex.get(index)), locator);
+            if (rangeIndex != null
+                    && rangeIndex.name().equals(field.getName())
+                    && rangeIndex.hasRowCount(fileRowCount)) {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    rangeIndex.requireValue(
+                            name, precedingRowCount + rowIndex, Values.getValue(type, vector, rowIndex));
+                }
+            }
+            FieldConverter converter = converters.get(fieldIndex);
+            if (converter != null) {
+                return converter.convertVector(type, vector, rowCount, locator);
+            }
+            recordPlainNumbers(target, vector, rowCount);
+            return vector;
+        }
+
+        @Override
+        public void close() throws IOException {
+            resources.close();
         }
     }
 
@@ -185,35 +323,15 @@ final class ParquetFile implements SourceFile {
                 context.requireSingleUnit(target.name(), "");
             } catch (SqlException exception) {
                 throw new LoadException(
-                        "%s, column \"%s\": %s".formatted(path, target.name(), exception.getMessage()), exception);
+                        "%s, column \"%s\": %s".formatted(name, target.name(), exception.getMessage()), exception);
             }
         }
-    }
-
-    private Vector readVector(
-            ParquetColumn column,
-            DataType targetType,
-            ColumnReader reader,
-            @Nullable FieldConverter converter,
-            long precedingRowCount)
-            throws LoadException {
-        IntFunction<String> locator = rowIndex -> path + ", row " + (precedingRowCount + rowIndex + 1);
-        Vector vector = column.convertBatch(reader, locator);
-        if (rangeIndex != null && rangeIndex.name().equals(column.name) && rangeIndex.hasRowCount(rowCount)) {
-            for (int rowIndex = 0; rowIndex < reader.getRecordCount(); rowIndex++) {
-                rangeIndex.requireValue(
-                        path, precedingRowCount + rowIndex, Values.getValue(column.type, vector, rowIndex));
-            }
-        }
-        return converter == null
-                ? vector
-                : converter.convertVector(column.getTypeFor(targetType), vector, reader.getRecordCount(), locator);
     }
 
     /** Returns null if the server's conversion keeps every value that it accepts. */
-    private @Nullable FieldConverter createConverter(ParquetColumn column, CopyColumn target) {
+    private @Nullable FieldConverter createConverter(ParquetField field, CopyColumn target) {
         DataType type = target.type();
-        DataType source = column.getTypeFor(type);
+        DataType source = field.getTypeFor(type);
         boolean isExactWidening =
                 isExactNumber(source) && isExactNumber(type) && source.scale() <= FieldConverter.getMaxScale(type);
         // The server would write a large whole number with an exponent.
@@ -230,14 +348,19 @@ final class ParquetFile implements SourceFile {
         return type.kind() == TypeKind.NUMERIC || Integers.isInteger(type.kind());
     }
 
-    private void requireConvertible(ParquetColumn column, DataType target) throws LoadException {
-        if (column.type.kind() == TypeKind.BYTEA && target.kind() != TypeKind.BYTEA) {
+    private void requireConvertible(ParquetField field, DataType target) throws LoadException {
+        if (field.getType().kind() == TypeKind.BYTEA && target.kind() != TypeKind.BYTEA) {
             throw new LoadException("%s: column \"%s\" has type %s, which the table's type %s cannot hold exactly"
-                    .formatted(path, column.name, column.type, target));
+                    .formatted(name, field.getName(), field.getType(), target));
         }
     }
 
+    private static LoadException createCountError(long rowCount, long statedCount) {
+        return new LoadException(
+                "it is corrupt: it has %s rows, but its footer states %s".formatted(rowCount, statedCount));
+    }
+
     private LoadException createReadError(Exception cause) {
-        return new LoadException("cannot read Parquet file %s: %s".formatted(path, cause.getMessage()), cause);
+        return new LoadException("cannot read Parquet file %s: %s".formatted(name, cause.getMessage()), cause);
     }
 }

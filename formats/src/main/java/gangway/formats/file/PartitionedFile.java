@@ -2,13 +2,14 @@ package gangway.formats.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.io.Files;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
 import java.net.URLDecoder;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,11 @@ import java.util.stream.Stream;
 public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext context) implements SourceFile {
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
     private static final String REPLACEMENT_CHARACTER = "\uFFFD";
+
+    /** Completes a batch of the file's own columns. */
+    interface Appender {
+        Batch appendPartitions(Batch batch) throws LoadException;
+    }
 
     /** An empty {@code value} is NULL. */
     record Partition(String name, String value) {
@@ -31,9 +37,9 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
     public static SourceFile addPartitions(SourceFile file, Predicate<String> isLoaded, LoadContext context)
             throws LoadException {
         List<Partition> partitions = new ArrayList<>();
-        Path path = file.getPath().normalize();
-        for (int index = 0; index < path.getNameCount() - 1; index++) {
-            String[] parts = path.getName(index).toString().split("=", 2);
+        List<String> names = Splitter.on('/').splitToList(Files.simplifyPath(file.getName()));
+        for (String directoryName : names.subList(0, names.size() - 1)) {
+            String[] parts = directoryName.split("=", 2);
             String name = decodeEscapes(parts[0]);
             if (parts.length == 2
                     && isLoaded.test(name)
@@ -42,10 +48,7 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
                 if ((name + value).contains(REPLACEMENT_CHARACTER)) {
                     throw new LoadException(
                             "%s: the directory name %s or its percent escapes are not UTF-8; rename it, and write %% as %%25"
-                                    .formatted(
-                                            path,
-                                            LoadException.quoteText(
-                                                    path.getName(index).toString())));
+                                    .formatted(file.getName(), LoadException.quoteText(directoryName)));
                 }
                 partitions.add(new Partition(name, value));
             }
@@ -54,8 +57,8 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
     }
 
     @Override
-    public Path getPath() {
-        return file.getPath();
+    public String getName() {
+        return file.getName();
     }
 
     @Override
@@ -88,23 +91,27 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
 
     @Override
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
+        Appender appender = createAppender(targets);
+        file.readBatches(
+                targets.subList(0, targets.size() - partitions.size()),
+                batch -> sink.acceptBatch(appender.appendPartitions(batch)));
+    }
+
+    Appender createAppender(List<CopyColumn> targets) {
         int storedCount = targets.size() - partitions.size();
         List<FieldConverter> converters = targets.stream()
                 .skip(storedCount)
                 .map(target -> FieldConverter.createForText(target, context))
                 .toList();
-        file.readBatches(targets.subList(0, storedCount), batch -> {
+        return batch -> {
             Vector[] vectors = Arrays.copyOf(batch.columns(), targets.size());
             for (int index = 0; index < partitions.size(); index++) {
                 vectors[storedCount + index] = converters
                         .get(index)
-                        .convertConstant(
-                                partitions.get(index).value(),
-                                batch.rowCount(),
-                                getPath().toString());
+                        .convertConstant(partitions.get(index).value(), batch.rowCount(), getName());
             }
-            sink.acceptBatch(new Batch(batch.rowCount(), vectors));
-        });
+            return new Batch(batch.rowCount(), vectors);
+        };
     }
 
     /** Unlike in a URL's query, a plus sign is itself, and so is a percent sign that starts no escape. */

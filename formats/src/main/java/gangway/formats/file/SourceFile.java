@@ -4,7 +4,6 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /** A file whose columns are known and whose rows can be read. */
@@ -15,7 +14,8 @@ public interface SourceFile {
         void acceptBatch(Batch batch) throws IOException;
     }
 
-    Path getPath();
+    /** Returns the file's path or URL. */
+    String getName();
 
     /** Returns false if the columns are identified only by their order. */
     boolean hasColumnNames();

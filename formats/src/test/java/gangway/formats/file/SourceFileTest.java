@@ -825,9 +825,9 @@ class SourceFileTest {
     }
 
     @Test
-    void refusesNestedOrTruncatedParquet() throws IOException, SQLException {
+    void readsNestedParquetAsJsonbAndRefusesATruncatedFile() throws IOException, SQLException {
         Path path = writeParquet("SELECT {'b': 1} AS a", "snappy");
-        assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("is a map, a struct or a nested list");
+        assertThat(readFile(path, null)).contains("a jsonb", "{\"b\":1}");
 
         Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 50));
         assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("cannot read Parquet file");

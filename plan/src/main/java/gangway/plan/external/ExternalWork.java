@@ -20,7 +20,11 @@ public sealed interface ExternalWork {
      * @param options the options of {@code COPY}
      */
     record ReadParquet(
-            Bucket bucket, String tableName, List<ColumnDefinition> columns, Map<String, List<String>> options)
+            Bucket bucket,
+            String tableName,
+            List<ColumnDefinition> columns,
+            boolean hasColumnList,
+            Map<String, List<String>> options)
             implements ExternalWork {
         @Override
         public List<DataType> getOutputTypes() {

@@ -183,7 +183,7 @@ public final class StageScheduler {
                     draft.materializedSource.readers.add(draft);
                 }
                 case ClientInput _, TableWrite _ -> draft.isSerial = true;
-                case PlanNode.ExternalSource _ -> draft.isSleeping = true;
+                case PlanNode.ExternalSource _, PlanNode.ExternalWrite _ -> draft.isSleeping = true;
                 case Project project ->
                     project.expressions().forEach(expression -> draft.isSleeping |= callsSleep(expression));
                 case Filter filter -> draft.isSleeping |= callsSleep(filter.condition());

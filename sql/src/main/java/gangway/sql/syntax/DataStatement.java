@@ -71,6 +71,13 @@ public sealed interface DataStatement extends Statement {
     /** {@code COPY ... TO STDOUT}. The form that names a table has the equivalent query. */
     record CopyTo(NestedStatement query, List<Option> options) implements DataStatement {}
 
+    /** {@code COPY ... FROM 's3://...'}. */
+    record CopyFromObjects(ObjectName table, List<String> columnNames, String url, List<Option> options)
+            implements DataStatement {}
+
+    /** {@code COPY ... TO 's3://...'}. */
+    record CopyToObjects(NestedStatement query, String url, List<Option> options) implements DataStatement {}
+
     /** {@code EXPLAIN}. The keywords {@code ANALYZE} and {@code VERBOSE} become options. */
     record Explain(NestedStatement target, List<Option> options) implements DataStatement {}
 }

@@ -212,19 +212,30 @@ final class DataStatementParser {
         if (tokens.isAt("(")) {
             NestedStatement query = tokens.parseParenthesized(() -> tokens.captureStatement(queries::parseQuery));
             tokens.expect("to");
-            return new CopyTo(query, parseStreamAndOptions("stdout"));
+            return parseCopyTarget(query);
         }
         ObjectName table = tokens.parseQualifiedName();
         List<String> columnNames = tokens.parseOptionalColumnNames();
         if (tokens.expectAny("from", "to").equals("from")) {
-            return new CopyFrom(table, columnNames, parseStreamAndOptions("stdin"));
+            return isAtObjectUrl()
+                    ? new DataStatement.CopyFromObjects(table, columnNames, tokens.parseString(), parseCopyOptions())
+                    : new CopyFrom(table, columnNames, parseStreamAndOptions("stdin"));
         }
         String text = "SELECT %s FROM %s"
                 .formatted(
                         columnNames.isEmpty() ? "*" : joinIdentifiers(columnNames, ", "),
                         joinIdentifiers(table.parts(), "."));
-        return new CopyTo(
-                new NestedStatement(SqlParser.parseStatement(text), text, 0), parseStreamAndOptions("stdout"));
+        return parseCopyTarget(new NestedStatement(SqlParser.parseStatement(text), text, 0));
+    }
+
+    private Statement parseCopyTarget(NestedStatement query) {
+        return isAtObjectUrl()
+                ? new DataStatement.CopyToObjects(query, tokens.parseString(), parseCopyOptions())
+                : new CopyTo(query, parseStreamAndOptions("stdout"));
+    }
+
+    private boolean isAtObjectUrl() {
+        return tokens.peek().kind() == Kind.STRING && tokens.peek().value().startsWith("s3://");
     }
 
     private static String joinIdentifiers(List<String> names, String separator) {
@@ -235,9 +246,13 @@ final class DataStatementParser {
         if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) {
             SqlError error = tokens.createUnsupported("COPY with a file or program on the server")
                     .getError();
-            throw new SqlException(error.withHint("Use psql's \\copy or gangway load."));
+            throw new SqlException(error.withHint("Use psql's \\copy, gangway load, or an s3:// URL in a location."));
         }
         tokens.expect(streamName);
+        return parseCopyOptions();
+    }
+
+    private List<Option> parseCopyOptions() {
         tokens.accept("with");
         List<Option> options = new ArrayList<>(tokens.isAt("(") ? tokens.parseOptions() : List.of());
         while (!tokens.isAtStatementEnd()) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,17 @@ final class DownloadSource<U extends ExternalUnit> implements BatchSource {
     }
 
     interface UnitFormat<U> {
-        /** Runs outside any driver. It passes the size of what it will write to {@code reserveDisk}. */
-        void downloadUnit(U unit, Path directory, LongConsumer reserveDisk) throws IOException;
-
-        UnitReader openUnit(U unit, Path directory, DriverContext driver);
+        /**
+         * Runs outside any driver, and passes the size of what it will write to {@code reserveDisk}. Returns the function with which a
+         * driver opens the files.
+         */
+        Function<DriverContext, UnitReader> downloadUnit(U unit, Path directory, LongConsumer reserveDisk)
+                throws IOException;
     }
 
-    private record Download<U>(U unit, AtomicLong diskBytes, CompletableFuture<Path> directory) {}
+    private record LocalUnit(Path directory, long diskBytes, Function<DriverContext, UnitReader> opener) {}
+
+    private record Download<U>(U unit, CompletableFuture<LocalUnit> result) {}
 
     private final ExternalContext context;
     private final UnitFormat<U> format;
@@ -66,14 +71,14 @@ final class DownloadSource<U extends ExternalUnit> implements BatchSource {
                     if (download == null) {
                         return null;
                     }
-                    Path directory = ExternalContext.awaitTransfer(download.directory(), driver);
+                    LocalUnit unit = ExternalContext.awaitTransfer(download.result(), driver);
                     driver.checkpoint();
-                    UnitReader reader = format.openUnit(download.unit(), directory, driver);
+                    UnitReader reader = unit.opener().apply(driver);
                     unitReader = reader;
                     closeUnit = context.registerCloseAction(() -> {
                         reader.close();
-                        ExternalContext.deleteDirectory(directory);
-                        context.disk.release(download.diskBytes().get());
+                        ExternalContext.deleteDirectory(unit.directory());
+                        context.disk.release(unit.diskBytes());
                     });
                 }
             }
@@ -95,20 +100,19 @@ final class DownloadSource<U extends ExternalUnit> implements BatchSource {
                                 .sum()
                         < MAX_READ_AHEAD_BYTES) {
             U unit = remainingUnits.remove();
-            AtomicLong diskBytes = new AtomicLong();
-            downloads.add(
-                    new Download<>(unit, diskBytes, context.transfers.startCall(() -> downloadUnit(unit, diskBytes))));
+            downloads.add(new Download<>(unit, context.transfers.startCall(() -> downloadUnit(unit))));
         }
     }
 
-    private Path downloadUnit(U unit, AtomicLong diskBytes) {
+    private LocalUnit downloadUnit(U unit) {
+        AtomicLong diskBytes = new AtomicLong();
         try {
             Path directory = context.createDirectory();
-            format.downloadUnit(unit, directory, byteCount -> {
+            Function<DriverContext, UnitReader> opener = format.downloadUnit(unit, directory, byteCount -> {
                 context.disk.reserve(byteCount);
                 diskBytes.addAndGet(byteCount);
             });
-            return directory;
+            return new LocalUnit(directory, diskBytes.get(), opener);
         } catch (IOException exception) {
             throw ExternalContext.createDiskError(exception);
         }

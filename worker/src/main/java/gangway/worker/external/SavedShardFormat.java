@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 record SavedShardFormat(ExternalWork.ReadBackup work, ObjectStore store, Transfers transfers)
         implements DownloadSource.UnitFormat<SavedShard> {
     @Override
-    public void downloadUnit(SavedShard shard, Path directory, LongConsumer reserveDisk) {
+    public Function<DriverContext, DownloadSource.UnitReader> downloadUnit(
+            SavedShard shard, Path directory, LongConsumer reserveDisk) {
         reserveDisk.accept(shard.countBytes());
         transfers
                 .startForEach(
@@ -38,6 +40,7 @@ record SavedShardFormat(ExternalWork.ReadBackup work, ObjectStore store, Transfe
                         index -> downloadObject(
                                 shard.objects().get(index), directory.resolve(Long.toString(shard.writeIds()[index]))))
                 .join();
+        return driver -> openShard(shard, directory, driver);
     }
 
     private void downloadObject(StoredObject object, Path path) {
@@ -48,8 +51,7 @@ record SavedShardFormat(ExternalWork.ReadBackup work, ObjectStore store, Transfe
         }
     }
 
-    @Override
-    public DownloadSource.UnitReader openUnit(SavedShard shard, Path directory, DriverContext driver) {
+    private DownloadSource.UnitReader openShard(SavedShard shard, Path directory, DriverContext driver) {
         SegmentFiles files = new SegmentFiles(id -> directory.resolve(Long.toString(id.writeId())));
         List<StoredColumn> columns = List.copyOf(Lists.transform(
                 work.columns(), column -> new StoredColumn(column.id(), column.type(), column.missingValue())));

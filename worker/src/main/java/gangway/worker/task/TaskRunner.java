@@ -3,8 +3,10 @@ package gangway.worker.task;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.BuildCache;
+import gangway.engine.context.DriverContext;
 import gangway.engine.context.Quota;
 import gangway.engine.context.TaskContext;
+import gangway.engine.pipeline.Operator;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
@@ -100,10 +102,16 @@ public final class TaskRunner implements TaskContext {
         return switch (leaf) {
             case PlanNode.TableScan scan -> scans.openScan(scan);
             case PlanNode.ExchangeSource source -> new ExchangeSource(exchanges.getInput(source.sourceStageId()));
-            case PlanNode.ExternalSource source -> external.openSource(source.work());
+            case PlanNode.ExternalSource source ->
+                external.openSource(source.work(), query.getPlan().session());
             case PlanNode.ClientInput _ -> new ExchangeSource(exchanges.getInput(StreamId.CLIENT_INPUT));
             default -> throw new IllegalArgumentException("a worker has no source for " + leaf);
         };
+    }
+
+    @Override
+    public Operator openExport(PlanNode.ExternalWrite node, DriverContext driver, Operator downstream) {
+        return external.openExport(node.target(), driver, downstream);
     }
 
     @Override
