@@ -101,7 +101,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     boolean isHelpRequested;
 
     private final String role;
-    private OptionDefaults defaults;
+    private OptionDefaults defaults = new OptionDefaults(Map.of());
 
     protected NodeCommand(String role, int defaultPort) {
         this.role = role;
