@@ -120,21 +120,50 @@ final class MembershipTest {
     }
 
     @Test
-    void loneFounderDoesNotElectItselfWhileItReplaysItsOwnTime() {
+    void learnerIsNoCandidate() {
+        startGroup(3, 4);
+        group.isLost = PeerMessage.CatchUpReport.class::isInstance;
+        for (int count = 0; count < 30; count++) {
+            assertThat(group.requestChange(group.members.get(3), /* isRemoval= */ false))
+                    .isFalse();
+            group.runFor(100);
+        }
+        assertThat(group.members.get(3).replica.getStatus()).isEqualTo(Status.FOLLOWING);
+        group.isIdle = true;
+        group.runFor(500);
+
+        leader.crash();
+        followers.getFirst().crash();
+        group.runFor(10_000);
+
+        assertThat(group.getElectionCount()).isOne();
+    }
+
+    @ParameterizedTest(name = "isCutOff={0}")
+    @ValueSource(booleans = {false, true})
+    void loneFounderDoesNotElectItselfWhileItReplaysItsOwnTime(boolean isCutOff) {
         startGroup(1, 3);
         StoredState loneState = leader.disk.getDurableState();
         addMember(1);
         addMember(2);
         leader.seeds = List.of("m0", "m1", "m2");
+        leader.crash();
+        group.runFor(3000);
+        int electionCount = group.getElectionCount();
         leader.restartFrom(loneState);
         while (leader.replica.getStatus() != Status.CATCHING_UP) {
             group.runFor(SimulatedGroup.STEP_MILLIS);
         }
 
-        group.isolateMember(leader);
+        if (isCutOff) {
+            group.isolateMember(leader);
+        }
         group.runFor(5000);
 
-        assertThat(leader.disk.getDurableState().getLastPosition()).isEqualTo(loneState.getLastPosition());
+        assertThat(group.getElectionCount()).isEqualTo(electionCount);
+        assertThat(leader.disk.getDurableState().hardState().term())
+                .isEqualTo(
+                        group.members.get(1).disk.getDurableState().hardState().term());
         group.healLinks();
         group.assertCatchUpAndProgress();
     }

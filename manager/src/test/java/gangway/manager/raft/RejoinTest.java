@@ -18,12 +18,12 @@ final class RejoinTest {
     private static final long INCARNATION = 11;
     private static final LogPosition POSITION = new LogPosition(6, 40);
 
-    private final SimulatedGroup group = new SimulatedGroup(5, 1);
+    private final SimulatedGroup group = new SimulatedGroup(5, 6, 1);
     private final Member member = group.members.getFirst();
 
     @BeforeEach
     void stopOtherMembers() {
-        group.members.subList(1, 5).forEach(Member::crash);
+        group.members.subList(1, 6).forEach(Member::crash);
         group.runFor(100);
     }
 
@@ -60,6 +60,29 @@ final class RejoinTest {
         member.receivePacket(4, new RaftPacket(0, 0, INCARNATION + 1, reply, 0));
 
         assertThat(member.replica.getStatus()).isEqualTo(Status.AWAITING_MEMBERS);
+    }
+
+    @Test
+    void fencesAgainWhenTheVotersHaveChanged() {
+        answerTwoRounds(List.of(1, 2, 3));
+        group.runFor(2000);
+        Membership changed = member.replica
+                .getMembership()
+                .withRole("m5", Membership.Role.VOTER, 41)
+                .withRole("m4", Membership.Role.NONE, 42);
+        ProbeReply reply = new ProbeReply(
+                TERM + 5,
+                ((Probe) member.lastSentMessage).nonce(),
+                new LogPosition(TERM + 5, 50),
+                DiskStatus.INTACT,
+                changed,
+                null);
+
+        List.of(1, 2, 3).forEach(sender -> member.receivePacket(sender, new RaftPacket(0, 0, INCARNATION, reply, 0)));
+
+        assertThat(member.replica.getStatus()).isEqualTo(Status.AWAITING_MEMBERS);
+        group.runFor(200);
+        assertThat(member.lastSentMessage.term()).isEqualTo(TERM + 6);
     }
 
     private void answerTwoRounds(List<Integer> senders) {

@@ -196,7 +196,7 @@ final class SimulatedGroup {
             if (message instanceof PeerMessage.SnapshotTransfer transfer && transfer.bytes() != null) {
                 verify(transfer.bytes().length <= MAX_MESSAGE_BYTES, "a snapshot chunk exceeds MAX_MESSAGE_BYTES");
             }
-            if (isLinkCut[index][member] || random.nextDouble() < messageFaultProbability) {
+            if (isLinkCut[index][member] || isLost.test(message) || random.nextDouble() < messageFaultProbability) {
                 return;
             }
             do {
@@ -233,6 +233,7 @@ final class SimulatedGroup {
     /** The probability of each of loss, duplication and a long delay. */
     double messageFaultProbability;
 
+    Predicate<PeerMessage> isLost = _ -> false;
     int payloadBytes = Integer.BYTES;
 
     /** Whether leaders have nothing to propose. */
