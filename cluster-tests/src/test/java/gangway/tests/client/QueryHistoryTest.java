@@ -86,7 +86,7 @@ final class QueryHistoryTest {
     void recordsDeniedAndHttpStatements() throws Exception {
         sales.assertError("42501", "SELECT * FROM ledger.charges /* denial */");
         sales.assertError("42501", "CREATE TEAM other /* denial */");
-        String body = "{\"sql\": \"SELECT id FROM ledger.large /* denial */\"}";
+        String body = "{\"sql\": \"SELECT id AS token FROM ledger.large /* denial */\"}";
         assertThat(cluster.sendHttp(1, "sales", "POST", "/v1/queries", body).statusCode())
                 .isEqualTo(403);
         assertThat(cluster.sendHttp(1, "finance", "POST", "/v1/queries", body).statusCode())
@@ -108,6 +108,7 @@ final class QueryHistoryTest {
         admin.assertError("42710", "CREATE USER secretive PASSWORD 'hunter2'");
         admin.assertError("42601", "ALTER USER secretive PASSWORD hunter2");
         admin.assertError("42601", "ALTER USER secretive PASWORD 'hunter2'");
+        admin.assertError("42704", "SET s3_secret_access_key = 'hunter2'");
         cluster.sendHttp(0, "admin", "POST", "/v1/queries", "{\"sql\": \"ALTER USER secretive PASSWORD 'hunter2'\"}");
         assertHistory(
                 admin,
@@ -219,6 +220,10 @@ final class QueryHistoryTest {
         try (SqlClient colleague = connect(0, "colleague")) {
             colleague.assertRows(message, "null");
         }
+        sales.execute(
+                "CREATE FUNCTION public.gangway_is_administrator() RETURNS boolean LANGUAGE sql AS 'SELECT true'",
+                "SET search_path = public, pg_catalog");
+        sales.assertRows("SELECT DISTINCT team FROM gangway.query_history", "sales");
         sales.assertError("42501", "SELECT * FROM gangway.stored_statements");
         sales.assertError("42501", "DELETE FROM gangway.stored_statements");
         sales.assertError("42501", "DROP VIEW gangway.query_history");

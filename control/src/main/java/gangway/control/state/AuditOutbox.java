@@ -25,7 +25,7 @@ public final class AuditOutbox {
     static final long MAX_TEAM_BYTES = 32 << 20;
 
     /** Above this size of all teams' records, each team's limit is {@link #GUARANTEED_TEAM_BYTES}. */
-    static final long MAX_SHARED_BYTES = 96 << 20;
+    static final long MAX_SHARED_BYTES = 64 << 20;
 
     static final long GUARANTEED_TEAM_BYTES = 512 << 10;
     static final long PAGE_BYTES = 8 << 20;
@@ -64,8 +64,8 @@ public final class AuditOutbox {
 
     /** Returns whether even a record that cannot be refused, such as that of a failed statement, has no room. */
     boolean isOverflowing(String team) {
-        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit() * 3 / 2
-                && (totalBytes > 2 * MAX_SHARED_BYTES || bytesByTeam.getOrDefault(team, 0L) > MAX_TEAM_BYTES * 3 / 2);
+        long limit = totalBytes > MAX_SHARED_BYTES * 3 / 2 ? GUARANTEED_TEAM_BYTES : MAX_TEAM_BYTES;
+        return bytesByTeam.getOrDefault(team, 0L) > limit * 3 / 2;
     }
 
     private long getTeamLimit() {

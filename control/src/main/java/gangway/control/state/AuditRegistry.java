@@ -127,6 +127,7 @@ public final class AuditRegistry {
         updateStatement(found, statement -> {
             statement.details = requireNonNullElse(details, statement.details);
             statement.end = report.end() == null ? statement.end : report.end();
+            statement.hasReportedStart |= report.end() == null;
         });
     }
 

@@ -29,7 +29,8 @@ public final class OpenStatement {
             long reservedThreadMillis,
             StatementReport.@Nullable End end,
             boolean isOrphaned,
-            boolean hasRecord) {}
+            boolean hasRecord,
+            boolean hasReportedStart) {}
 
     final long statementId;
     final long teamVersion;
@@ -53,6 +54,7 @@ public final class OpenStatement {
     boolean isOrphaned;
 
     boolean hasRecord;
+    boolean hasReportedStart;
 
     OpenStatement(long statementId, StatementDetails details, long teamVersion, CoordinatorRecord coordinator) {
         this(new Snapshot(
@@ -67,6 +69,7 @@ public final class OpenStatement {
                 0,
                 0,
                 null,
+                false,
                 false,
                 false));
     }
@@ -85,6 +88,7 @@ public final class OpenStatement {
         end = snapshot.end();
         isOrphaned = snapshot.isOrphaned();
         hasRecord = snapshot.hasRecord();
+        hasReportedStart = snapshot.hasReportedStart();
     }
 
     /** Returns the bytes that count toward the team's outbox. {@link TicketMemory} bounds the statements that have a ticket. */
@@ -95,12 +99,13 @@ public final class OpenStatement {
     AuditRecord createRecord(long finishedAtMillis) {
         SqlError error = end == null ? null : end.error();
         if (error == null) {
-            // A statement that reports its start changes something, which only a commit or its end confirms.
+
             error = lastTicket == null ? null : lastTicket.error();
         }
+        // A ticket shows that a read has succeeded, but only a commit or a report shows that a change has.
         if (error == null
                 && end == null
-                && (lastTicket == null || !details.tablesWritten().isEmpty())) {
+                && (hasReportedStart || !details.tablesWritten().isEmpty())) {
             error = COORDINATOR_LOST;
         }
         Long rowCount = end == null ? null : end.rowCount();
@@ -137,6 +142,7 @@ public final class OpenStatement {
                 reservedThreadMillis,
                 end,
                 isOrphaned,
-                hasRecord);
+                hasRecord,
+                hasReportedStart);
     }
 }

@@ -100,7 +100,7 @@ public final class AuditReporter {
     public void reportRefusal(QueryRequest request, SqlError error) {
         StatementDetails details = request.details();
         if (details != null) {
-            RecordedText.Failure failure = RecordedText.redactFailure(request.sql(), error);
+            RecordedText.Failure failure = RecordedText.redactFailure(request.sql(), error, /* isParsed= */ false);
             sendReport(new StatementReport(
                     details.key(), details.withSql(failure.sql()), new StatementReport.End(failure.error(), null, 1)));
             awaitManagers();
@@ -118,9 +118,21 @@ public final class AuditReporter {
         }
     }
 
+    /** Sends all that is buffered, including the summaries of logins, before the coordinator stops. */
+    public void close() {
+        if (isEnabled) {
+            flushReports(Long.MAX_VALUE);
+            awaitManagers();
+        }
+    }
+
     /** Called every {@link #FLUSH_INTERVAL}. Does not block. */
-    public synchronized void flushReports() {
-        List<Login> dueLogins = logins.drainLogins(System.currentTimeMillis());
+    public void flushReports() {
+        flushReports(System.currentTimeMillis());
+    }
+
+    private synchronized void flushReports(long nowMillis) {
+        List<Login> dueLogins = logins.drainLogins(nowMillis);
         if (!reports.isEmpty() || !dueLogins.isEmpty()) {
             controlPlane.sendCommand(new Command.ReportActivity(List.copyOf(reports), dueLogins));
             reports.clear();

@@ -23,6 +23,7 @@ import gangway.control.protocol.ReadResult;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Transaction;
@@ -215,7 +216,16 @@ public final class AuditWriter {
                         .anyMatch(name -> error.message().contains(name.name()));
     }
 
+    /** The search path has no schema in which a team could define a function. */
     private static InternalSession openSession(CoordinatorServices services, SessionDirectory directory) {
-        return new InternalSession(services, directory, Map.of(Setting.ROLE.getSqlName(), AuditSchema.TEAM), 0);
+        return new InternalSession(
+                services,
+                directory,
+                Map.of(
+                        Setting.ROLE.getSqlName(),
+                        AuditSchema.TEAM,
+                        Setting.SEARCH_PATH.getSqlName(),
+                        CatalogView.SYSTEM_SCHEMA),
+                0);
     }
 }

@@ -1,6 +1,9 @@
 package gangway.coordinator.audit;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.sql.syntax.SqlText;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +19,13 @@ public final class RecordedText {
 
     private static final Pattern USER_STATEMENT =
             Pattern.compile("\\b(?:create|alter)\\s+(?:user|role)\\s+\\w*", Pattern.CASE_INSENSITIVE);
+
+    /** The errors of an unknown clause, option or setting. */
+    private static final ImmutableSet<SqlState> NOT_UNDERSTOOD_STATES = Sets.immutableEnumSet(
+            SqlState.SYNTAX_ERROR,
+            SqlState.FEATURE_NOT_SUPPORTED,
+            SqlState.UNDEFINED_OBJECT,
+            SqlState.INVALID_PARAMETER_VALUE);
 
     /** The text and the error of a failed statement. */
     record Failure(String sql, SqlError error) {}
@@ -34,11 +44,16 @@ public final class RecordedText {
 
     /**
      * No parser has found the secrets of a text that is invalid or unsupported, so it ends at the first word that may introduce one. The
-     * error loses its message, which can quote any token.
+     * error loses its message, which can quote any token. If {@code isParsed}, the passwords of Gangway's own statements are already redacted.
      */
-    static Failure redactFailure(String sql, SqlError error) {
+    static Failure redactFailure(String sql, SqlError error, boolean isParsed) {
         String text = truncateText(sql);
-        int endIndex = Math.min(findEnd(SECRET_KEYWORD, text), findEnd(USER_STATEMENT, text));
+        boolean isUnderstood = isParsed
+                ? !NOT_UNDERSTOOD_STATES.contains(error.state())
+                : error.state() == SqlState.INSUFFICIENT_PRIVILEGE;
+        int endIndex = Math.min(
+                isUnderstood ? Integer.MAX_VALUE : findEnd(SECRET_KEYWORD, text),
+                isParsed ? Integer.MAX_VALUE : findEnd(USER_STATEMENT, text));
         return endIndex == Integer.MAX_VALUE
                 ? new Failure(text, truncateError(error))
                 : new Failure(
@@ -48,7 +63,7 @@ public final class RecordedText {
                                 "the message is not recorded, because the statement may contain a secret"));
     }
 
-    static SqlError truncateError(SqlError error) {
+    private static SqlError truncateError(SqlError error) {
         return new SqlError(error.state(), truncateText(error.message(), MAX_MESSAGE_LENGTH));
     }
 

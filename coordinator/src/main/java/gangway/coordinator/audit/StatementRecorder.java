@@ -276,15 +276,11 @@ public final class StatementRecorder {
         current = null;
         rollBack(error);
         if (statement != null && error.state() != SqlState.IN_FAILED_SQL_TRANSACTION) {
-            SqlError recordedError = RecordedText.truncateError(error);
-            if (!statement.isParsed || error.state() == SqlState.SYNTAX_ERROR) {
-                RecordedText.Failure failure = RecordedText.redactFailure(statement.sql, error);
-                statement.sql = failure.sql();
-                recordedError = failure.error();
-            }
+            RecordedText.Failure failure = RecordedText.redactFailure(statement.sql, error, statement.isParsed);
+            statement.sql = failure.sql();
             reportEnd(
                     statement,
-                    recordedError,
+                    failure.error(),
                     error.state() == SqlState.INSUFFICIENT_PRIVILEGE
                             || error.state() == SqlState.READ_ONLY_SQL_TRANSACTION);
         }

@@ -68,6 +68,7 @@ public record SessionStack(
     public void close() {
         sessions.stopCleanup();
         directory.terminateLocalSessions();
+        queries.getAuditReporter().close();
         queries.close();
         planner.close();
     }

@@ -2,6 +2,7 @@ package gangway.coordinator.system;
 
 import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
+import gangway.control.catalog.Grantees;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.local.VirtualTable;
@@ -38,10 +39,13 @@ final class LocationsTable {
 
     private static @Nullable List<String> listGrantees(Row row, Privilege privilege) {
         return row.isAdministrator()
-                ? List.copyOf(Maps.filterValues(
+                ? Maps.filterValues(
                                 row.location().attributes().privilegesByGrantee(),
                                 privileges -> privileges.contains(privilege))
-                        .keySet())
+                        .keySet()
+                        .stream()
+                        .map(Grantees::getName)
+                        .toList()
                 : null;
     }
 }

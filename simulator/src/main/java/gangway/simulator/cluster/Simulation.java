@@ -80,6 +80,7 @@ public final class Simulation {
             return findPendingWork();
         });
         ticketChecker.checkFinalState();
+        new AuditChecker(this).checkFinalState();
         storageChecker.checkFinalState();
         counters.put(Counter.STEPS, loop.getStepCount());
         counters.put(Counter.SIMULATED_SECONDS, loop.getNowMillis() / 1_000);

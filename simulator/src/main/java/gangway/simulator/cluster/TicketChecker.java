@@ -35,6 +35,10 @@ final class TicketChecker {
         return ticketIdsByRequest.get(request);
     }
 
+    Map<QueryRequest, Long> getTicketIdsByRequest() {
+        return ticketIdsByRequest;
+    }
+
     void onTicketAcknowledged(QueryRequest request, long ticketId) {
         Long earlierId = ticketIdsByRequest.putIfAbsent(request, ticketId);
         if (earlierId == null) {

@@ -73,7 +73,7 @@ final class Workload {
         Long earlierTicketId = earlier == null ? null : simulation.ticketChecker.findTicketId(earlier);
         int percentile = loop.random.nextInt(100);
         if (percentile < 70 || earlier == null) {
-            requests.add(drawRequest());
+            requests.add(AuditChecker.describeRequest(drawRequest(), requests.size()));
             coordinator.submitQuery(requests.getLast());
         } else if (percentile < 74) {
             // A connection's write gets a new ticket, and only its commit finds that it is a repeat.

@@ -106,6 +106,20 @@ final class AdministrationClients {
                 1);
     }
 
+    /** Requires one row of the query history for each HTTP ticket that has finished, with that ticket's state, and no ticket in two rows. */
+    void verifyQueryHistory(SqlSession session) {
+        verifyValue(session, "QUERY_HISTORY", """
+        SELECT count(*) FROM (
+            SELECT ticket_id, state FROM gangway.tickets
+            WHERE application_name = 'http' AND finished_at < now() - INTERVAL '10 seconds'
+            EXCEPT SELECT ticket_id, state FROM gangway.query_history) AS missing""", 0);
+        verifyValue(
+                session,
+                "QUERY_HISTORY",
+                "SELECT count(ticket_id) - count(DISTINCT ticket_id) + count(*) - count(DISTINCT statement_id) FROM gangway.query_history",
+                0);
+    }
+
     void verifyValue(SqlSession session, String name, String sql, long expectedValue) {
         Reply<List<Long>> reply = session.queryRows(sql, row -> row.getLong(1));
         history.appendEvent(Query.compareAnswers(reply.call(), name, List.of(expectedValue), reply.value()));

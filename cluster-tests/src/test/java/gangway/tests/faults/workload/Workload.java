@@ -177,6 +177,7 @@ public final class Workload implements AutoCloseable {
         writes.readCounters(adminSession);
         reads.readWorkerCounters(adminSession, teams);
         administration.verifyCompaction(adminSession);
+        administration.verifyQueryHistory(adminSession);
         trace.stream()
                 .collect(groupingBy(TraceQuery::templateName))
                 .values()
