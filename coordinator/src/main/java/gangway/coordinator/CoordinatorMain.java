@@ -98,7 +98,7 @@ public final class CoordinatorMain extends NodeCommand {
                     : Duration.ofMillis(
                             new SettingValue("--query-history-retention", historyRetention).parseIntervalMillis());
         } catch (SqlException exception) {
-            throw new StartupException(exception.getMessage(), exception);
+            throw new StartupException(exception.getError().message(), exception);
         }
     }
 }

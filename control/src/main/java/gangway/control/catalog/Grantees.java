@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
@@ -43,7 +45,8 @@ public record Grantees(Map<String, User> users, Map<String, Team> teams) {
     public Iterable<String> listUsersAndRoles(String team, String userName) {
         Team definition = teams.get(team);
         List<String> startNames = new ArrayList<>(definition == null ? List.of() : definition.roles());
-        if (users.containsKey(userName)) {
+        // An administrator needs no grants, and has exactly the privileges of a team after SET ROLE.
+if (users.containsKey(userName) && !requireNonNull(users.get(userName)).isAdministrator()) {
             startNames.add(userName);
         }
         return Traverser.<String>forGraph(name -> {

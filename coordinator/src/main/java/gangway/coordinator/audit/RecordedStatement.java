@@ -57,6 +57,6 @@ final class RecordedStatement {
 
     /** Returns whether the history has the statement if it does not fail. */
     boolean isRecorded() {
-        return hasTicket || isSensitive || (isExecuted() && (isTransactional || !tablesRead.isEmpty()));
+        return hasTicket || isSensitive || (isExecuted() && (isTransactional || !tablesRead.isEmpty() || !tablesWritten.isEmpty()));
     }
 }

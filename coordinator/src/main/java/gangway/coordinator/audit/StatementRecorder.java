@@ -186,7 +186,7 @@ public final class StatementRecorder {
         }
     }
 
-    /** The current statement has returned its result. {@code commandTag} is null if that has rows or awaits them. */
+    /** The current statement has returned its result. {@code commandTag} is null for {@code COPY}. */
     public void markExecuted(@Nullable String commandTag) {
         RecordedStatement statement = current;
         if (statement != null) {

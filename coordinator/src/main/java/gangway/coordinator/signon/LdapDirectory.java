@@ -161,7 +161,8 @@ public final class LdapDirectory {
     }
 
     /** JNDI escapes {@code argument} when it inserts it into {@code filter}. */
-    private static List<SearchResult> search(
+    @SuppressWarnings("BanJNDI") // The controls return attributes only, so no object is deserialized.
+private static List<SearchResult> search(
             DirContext context, LdapName base, String filter, String argument, String attribute)
             throws NamingException {
         SearchControls controls = new SearchControls();
