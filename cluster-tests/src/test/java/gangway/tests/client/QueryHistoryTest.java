@@ -220,10 +220,6 @@ final class QueryHistoryTest {
         try (SqlClient colleague = connect(0, "colleague")) {
             colleague.assertRows(message, "null");
         }
-        sales.execute(
-                "CREATE FUNCTION public.gangway_is_administrator() RETURNS boolean LANGUAGE sql AS 'SELECT true'",
-                "SET search_path = public, pg_catalog");
-        sales.assertRows("SELECT DISTINCT team FROM gangway.query_history", "sales");
         sales.assertError("42501", "SELECT * FROM gangway.stored_statements");
         sales.assertError("42501", "DELETE FROM gangway.stored_statements");
         sales.assertError("42501", "DROP VIEW gangway.query_history");

@@ -63,11 +63,11 @@ final class RoleTest extends ClientTestBase {
             mia.execute("CREATE VIEW sales.relay AS TABLE ledger.charges");
             sam.assertError("42501", "TABLE sales.relay");
             client.execute("CREATE USER chief SUPERUSER TEAM sales", "GRANT readers TO chief");
-try (SqlClient chief = connect(1, "chief")) {
-chief.execute("SET ROLE sales");
-chief.assertError("42501", join);
-}
-client.execute("GRANT readers TO sales");
+            try (SqlClient chief = connect(1, "chief")) {
+                chief.execute("SET ROLE sales");
+                chief.assertError("42501", join);
+            }
+            client.execute("GRANT readers TO sales");
             sam.assertRows("TABLE sales.relay", "1|100");
 
             client.execute("DROP ROLE readers", "CREATE ROLE readers", "GRANT readers TO sam");
@@ -168,8 +168,10 @@ client.execute("GRANT readers TO sales");
                     "CREATE TABLE ledger.dropped AS SELECT 1 AS id",
                     "DROP TABLE ledger.dropped",
                     "CREATE SNAPSHOT kept FOR TABLE ledger.charges");
-            bob.execute("CREATE MATERIALIZED VIEW ledger.totals AS SELECT 1 AS total", "CREATE TABLE ledger.keyed (id serial PRIMARY KEY)");
-client.execute("ALTER USER bob READ ONLY");
+            bob.execute(
+                    "CREATE MATERIALIZED VIEW ledger.totals AS SELECT 1 AS total",
+                    "CREATE TABLE ledger.keyed (id serial PRIMARY KEY)");
+            client.execute("ALTER USER bob READ ONLY");
             for (String sql : List.of(
                     "INSERT INTO ledger.charges VALUES (2, 2)",
                     "UPDATE ledger.charges SET id = 2",
@@ -190,8 +192,13 @@ client.execute("ALTER USER bob READ ONLY");
                     "ANALYZE ledger.charges",
                     "CREATE TABLE public.mine (id int)",
                     "CREATE VIEW ledger.mine AS SELECT 1",
-                    "CREATE SCHEMA mine", "CREATE MATERIALIZED VIEW ledger.mine AS SELECT 1", "REFRESH MATERIALIZED VIEW ledger.totals", "CREATE FUNCTION ledger.mine() RETURNS int LANGUAGE sql AS 'SELECT 1'",
-"INSERT INTO ledger.keyed VALUES (1) ON CONFLICT DO NOTHING", "SELECT setval('ledger.keyed_id_seq', 50)", "SELECT nextval('ledger.keyed_id_seq')",
+                    "CREATE SCHEMA mine",
+                    "CREATE MATERIALIZED VIEW ledger.mine AS SELECT 1",
+                    "REFRESH MATERIALIZED VIEW ledger.totals",
+                    "CREATE FUNCTION ledger.mine() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+                    "INSERT INTO ledger.keyed VALUES (1) ON CONFLICT DO NOTHING",
+                    "SELECT setval('ledger.keyed_id_seq', 50)",
+                    "SELECT nextval('ledger.keyed_id_seq')",
                     "DROP SCHEMA ledger CASCADE",
                     "CREATE SNAPSHOT mine FOR TABLE ledger.charges",
                     "DROP SNAPSHOT kept",

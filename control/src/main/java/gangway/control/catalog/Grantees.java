@@ -46,7 +46,7 @@ public record Grantees(Map<String, User> users, Map<String, Team> teams) {
         Team definition = teams.get(team);
         List<String> startNames = new ArrayList<>(definition == null ? List.of() : definition.roles());
         // An administrator needs no grants, and has exactly the privileges of a team after SET ROLE.
-if (users.containsKey(userName) && !requireNonNull(users.get(userName)).isAdministrator()) {
+        if (users.containsKey(userName) && !requireNonNull(users.get(userName)).isAdministrator()) {
             startNames.add(userName);
         }
         return Traverser.<String>forGraph(name -> {

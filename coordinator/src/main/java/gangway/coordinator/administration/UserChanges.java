@@ -188,7 +188,8 @@ public final class UserChanges {
                 .withAccess(old.withKind(kind)
                         .withGroups(groups, old.groupRoles())
                         .withLimits(
-                                (attributes.canLogIn() == null || user.isRole()) ? old.isLoginDisabled()
+                                (attributes.canLogIn() == null || user.isRole())
+                                        ? old.isLoginDisabled()
                                         : !attributes.canLogIn(),
                                 requireNonNullElse(attributes.isReadOnly(), old.isReadOnly()),
                                 attributes.validUntil() == null

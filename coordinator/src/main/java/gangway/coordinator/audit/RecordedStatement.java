@@ -57,6 +57,8 @@ final class RecordedStatement {
 
     /** Returns whether the history has the statement if it does not fail. */
     boolean isRecorded() {
-        return hasTicket || isSensitive || (isExecuted() && (isTransactional || !tablesRead.isEmpty() || !tablesWritten.isEmpty()));
+        return hasTicket
+                || isSensitive
+                || (isExecuted() && (isTransactional || !tablesRead.isEmpty() || !tablesWritten.isEmpty()));
     }
 }

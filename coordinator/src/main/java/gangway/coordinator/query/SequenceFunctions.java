@@ -21,6 +21,7 @@ record SequenceFunctions(SessionState session, CatalogView view) {
             case "nextval" -> reserveValues(tableId, entry.sequence().id(), 1)[0];
             case "currval" -> session.getSequences().getCurrentValue(tableId, entry.sequence());
             default -> {
+                session.getRecorder().markSensitive();
                 session.getTransaction().requireWritable("setval()");
                 view.getAccess().requirePrivilege(entry.table(), Privilege.UPDATE);
                 session.getSequences()
@@ -44,7 +45,7 @@ record SequenceFunctions(SessionState session, CatalogView view) {
                     SqlState.UNDEFINED_OBJECT, "table %s has no sequence %s".formatted(tableId, sequenceId));
         }
         session.getTransaction().requireWritable("nextval()");
-        if (!view.getAccess().isOwner(table.definition())
+        if ((!view.getAccess().isOwner(table.definition()) || view.getAccess().isReadOnly())
                 && !view.getAccess().hasPrivilege(table.definition(), Privilege.UPDATE)) {
             view.getAccess().requirePrivilege(table.definition(), Privilege.INSERT);
         }

@@ -186,7 +186,11 @@ final class StatementDispatcher {
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
             StatementAuditLog.logStatement(session.getLatestIdentity(), prepared.syntax(), prepared.sql());
         }
-        session.getRecorder().markExecuted((result instanceof StatementResult.Command || result instanceof StatementResult.Rows) ? result.getWriteTag() : null);
+        session.getRecorder()
+                .markExecuted(
+                        (result instanceof StatementResult.Command || result instanceof StatementResult.Rows)
+                                ? result.getWriteTag()
+                                : null);
         return result;
     }
 

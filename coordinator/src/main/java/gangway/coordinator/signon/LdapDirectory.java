@@ -162,7 +162,7 @@ public final class LdapDirectory {
 
     /** JNDI escapes {@code argument} when it inserts it into {@code filter}. */
     @SuppressWarnings("BanJNDI") // The controls return attributes only, so no object is deserialized.
-private static List<SearchResult> search(
+    private static List<SearchResult> search(
             DirContext context, LdapName base, String filter, String argument, String attribute)
             throws NamingException {
         SearchControls controls = new SearchControls();

@@ -194,7 +194,8 @@ public final class ProcessCluster implements AutoCloseable {
         String host = getHost(definedNodeCount);
         int port = getPort(definedNodeCount);
         List<String> command = new ArrayList<>(List.of(
-                "env", "GANGWAY_QUERY_HISTORY_RETENTION=400 days",
+                "env",
+                "GANGWAY_QUERY_HISTORY_RETENTION=400 days",
                 variable,
                 "JAVA_HOME=" + System.getProperty("java.home"),
                 shape.installation().resolve("bin/run-node").toString(),
