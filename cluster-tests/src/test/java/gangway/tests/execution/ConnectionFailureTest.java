@@ -14,7 +14,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 
 /**
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
  * use direct connections.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConnectionFailureTest {
     private static final String SHUFFLE_SQL =
             "SELECT count(*), count(DISTINCT a.note) FROM shipments a JOIN shipments b USING (lane_id)";
@@ -116,5 +120,19 @@ class ConnectionFailureTest {
         assertThat(Path.of(cluster.nodes().getNode("coordinator-0").logFile()))
                 .content()
                 .containsPattern("team=lost_message .*a message from the worker at .* was lost");
+    }
+
+    /** Once a proxy has closed a connection, its worker connects to the coordinator itself, and reports bypass the proxy. */
+    @Test
+    @Order(1)
+    void retriesBeforeTheKeepAliveTimeoutWhenAReportIsLost() throws Exception {
+        DISCARDED_TEXT.set("ONLY REPORT");
+        String sql = "SELECT upper('only report' || left(md5(note), 0)) FROM shipments WHERE id = 1";
+
+        assertThat(cluster.startQuery(0, "lost_report", sql).get()).containsExactly("ONLY REPORT");
+
+        assertThat(Path.of(cluster.nodes().getNode("coordinator-0").logFile()))
+                .content()
+                .containsPattern("team=lost_report .*the report of worker .* was lost");
     }
 }

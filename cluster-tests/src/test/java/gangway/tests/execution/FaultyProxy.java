@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicReference;
 final class FaultyProxy implements AutoCloseable {
     static final String HOST = "127.0.0.2";
 
-    private static final int HANDSHAKE_BYTES = 36 + HOST.length();
-    private static final int HANDSHAKE_PORT_OFFSET = 32;
+    private static final int HANDSHAKE_BYTES = 44 + HOST.length();
+    private static final int HANDSHAKE_PORT_OFFSET = 40;
 
     private final ServerSocket listener;
     private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
@@ -24,7 +24,7 @@ final class FaultyProxy implements AutoCloseable {
     private volatile boolean discardsTraffic;
     private volatile int rejectedNodePort;
 
-    /** The first message between two workers that contains {@code discardedText} is lost, which resets it to null. */
+    /** The first message that contains {@code discardedText} is lost, which resets it to null. */
     FaultyProxy(int port, AtomicReference<String> discardedText) throws IOException {
         this.discardedText = discardedText;
         listener = new ServerSocket(port, 0, InetAddress.ofLiteral(HOST));
@@ -67,29 +67,27 @@ final class FaultyProxy implements AutoCloseable {
         acceptedSockets.add(client);
         try (client;
                 Socket server = new Socket(InetAddress.ofLiteral("127.0.0.1"), listener.getLocalPort())) {
-            // A worker's handshake names HOST as its address.
             byte[] handshake = client.getInputStream().readNBytes(HANDSHAKE_BYTES);
-            boolean isBetweenWorkers = new String(handshake, ISO_8859_1).endsWith(HOST);
             if (handshake.length == HANDSHAKE_BYTES
                     && ByteBuffer.wrap(handshake).getInt(HANDSHAKE_PORT_OFFSET) == rejectedNodePort) {
                 client.close();
             }
             server.getOutputStream().write(handshake);
-            Thread.startVirtualThread(() -> forwardBytes(server, client, isBetweenWorkers));
-            forwardBytes(client, server, isBetweenWorkers);
+            Thread.startVirtualThread(() -> forwardBytes(server, client));
+            forwardBytes(client, server);
         } catch (IOException _) {
             // The node is down, which the client sees as a closed connection.
         }
         acceptedSockets.remove(client);
     }
 
-    private void forwardBytes(Socket source, Socket target, boolean isBetweenWorkers) {
+    private void forwardBytes(Socket source, Socket target) {
         byte[] buffer = new byte[65_536];
         try (source;
                 target) {
             target.setTcpNoDelay(true);
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-                String text = isBetweenWorkers ? discardedText.get() : null;
+                String text = discardedText.get();
                 boolean isLost = text != null
                         && new String(buffer, 0, length, ISO_8859_1).contains(text)
                         && discardedText.compareAndSet(text, null);

@@ -32,7 +32,8 @@ final class CommitDeferral {
             for (Command command : batch.commands()) {
                 if (isConfirmedSuccess(command)) {
                     isAwaited |= state.isAwaitingReleases();
-                } else if (joinsQueue(command, state)) {
+                } else if (joinsQueue(command, state)
+                        || (command instanceof Command.UpdatePlan update && update.isOptional())) {
                     isAwaited = true;
                 } else {
                     return false;

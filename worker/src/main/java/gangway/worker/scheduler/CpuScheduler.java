@@ -57,7 +57,7 @@ public final class CpuScheduler {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
         this.coreCount = coreCount;
         runQueue = new RunQueue<>(coreCount);
-        slowdownMeter = new SlowdownMeter(coreCount);
+        slowdownMeter = new SlowdownMeter(coreCount, System.nanoTime());
         lockSuccessorPool = LockSuccessorPool.start(coreCount);
     }
 

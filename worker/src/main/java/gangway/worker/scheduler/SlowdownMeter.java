@@ -5,8 +5,11 @@ package gangway.worker.scheduler;
  * them: compilers, collections, I/O threads, other processes and a hypervisor. Not thread-safe, and reads no clock.
  */
 final class SlowdownMeter {
-    /** The time constant of the averages. It counts only time with runnable threads, so an avoided worker keeps its value. */
-    static final double WINDOW_NANOS = 500_000_000;
+    /** The time constant of the averages while all cores are in demand. */
+    private static final double BUSY_WINDOW_NANOS = 500_000_000;
+
+    /** The same without demand. It is longer, so that a worker does not seem fast again as soon as plans avoid it. */
+    private static final double IDLE_WINDOW_NANOS = 3_000_000_000.0;
 
     /** Both sums include this much, so that a few slices decide nothing. */
     private static final double BASE_NANOS = 10_000_000;
@@ -16,9 +19,13 @@ final class SlowdownMeter {
     private long changedAtNanos;
     private double demandNanos;
     private double cpuNanos;
-    private double unweightedDemandNanos;
 
-    SlowdownMeter(int coreCount) {
+    // These cover the time since the latest slice ended.
+    private double addedDemandNanos;
+    private double addedElapsedNanos;
+
+    SlowdownMeter(int coreCount, long nowNanos) {
+        changedAtNanos = nowNanos;
         this.coreCount = coreCount;
     }
 
@@ -30,10 +37,12 @@ final class SlowdownMeter {
     void removeThread(Slice slice) {
         advanceTime(slice.endNanos());
         runnableCount--;
-        double retainedFraction = Math.exp(-unweightedDemandNanos / (WINDOW_NANOS * coreCount));
-        demandNanos = retainedFraction * demandNanos + unweightedDemandNanos;
+        double retainedFraction =
+                Math.exp(-addedDemandNanos / (BUSY_WINDOW_NANOS * coreCount) - addedElapsedNanos / IDLE_WINDOW_NANOS);
+        demandNanos = retainedFraction * demandNanos + addedDemandNanos;
         cpuNanos = retainedFraction * cpuNanos + (double) slice.cpuNanos();
-        unweightedDemandNanos = 0;
+        addedDemandNanos = 0;
+        addedElapsedNanos = 0;
     }
 
     double getSlowdown() {
@@ -42,8 +51,10 @@ final class SlowdownMeter {
 
     /** A slice's end is read before the scheduler's lock is taken, so {@code nowNanos} may precede the previous call's. */
     private void advanceTime(long nowNanos) {
-        if (runnableCount == 0 || nowNanos - changedAtNanos > 0) {
-            unweightedDemandNanos += (double) Math.min(runnableCount, coreCount) * (nowNanos - changedAtNanos);
+        long elapsedNanos = nowNanos - changedAtNanos;
+        if (elapsedNanos > 0) {
+            addedDemandNanos += (double) Math.min(runnableCount, coreCount) * elapsedNanos;
+            addedElapsedNanos += (double) elapsedNanos;
             changedAtNanos = nowNanos;
         }
     }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class SlowdownMeterTest {
     private static final long SLICE_CPU_NANOS = 2_000_000;
 
-    private final SlowdownMeter meter = new SlowdownMeter(/* coreCount= */ 1);
     private long nowNanos = -7_000_000_000L;
+    private final SlowdownMeter meter = new SlowdownMeter(/* coreCount= */ 1, nowNanos);
 
     @Test
     void ignoresTheLengthOfTheQueueAndIdleTime() {
@@ -34,11 +34,28 @@ class SlowdownMeterTest {
         assertThat(meter.getSlowdown()).isCloseTo(1, within(0.05));
     }
 
+    @Test
+    void keepsItsValueThroughAShortIdleTimeOnly() {
+        runSlices(/* elapsedNanos= */ 5 * SLICE_CPU_NANOS);
+
+        nowNanos += 1_000_000_000;
+        runSlice(SLICE_CPU_NANOS);
+        assertThat(meter.getSlowdown()).isGreaterThan(4);
+
+        nowNanos += 20_000_000_000L;
+        runSlice(SLICE_CPU_NANOS);
+        assertThat(meter.getSlowdown()).isLessThan(1.1);
+    }
+
+    private void runSlice(long elapsedNanos) {
+        meter.addThread(nowNanos);
+        nowNanos += elapsedNanos;
+        meter.removeThread(new Slice(SLICE_CPU_NANOS, SLICE_CPU_NANOS, nowNanos));
+    }
+
     private void runSlices(long elapsedNanos) {
         for (int index = 0; index < 1000; index++) {
-            meter.addThread(nowNanos);
-            nowNanos += elapsedNanos;
-            meter.removeThread(new Slice(SLICE_CPU_NANOS, SLICE_CPU_NANOS, nowNanos));
+            runSlice(elapsedNanos);
         }
     }
 }
