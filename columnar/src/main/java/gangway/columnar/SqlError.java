@@ -46,7 +46,7 @@ public record SqlError(
     public static SqlError fromThrowable(Throwable throwable) {
         return switch (throwable) {
             case SqlException exception -> exception.getError();
-            case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause -> fromThrowable(cause);
+            case CompletionException wrapper when wrapper.getCause() != null -> fromThrowable(wrapper.getCause());
             case OutOfMemoryError _ -> new SqlError(SqlState.OUT_OF_MEMORY, "out of memory: " + throwable.getMessage());
             case StackOverflowError _ -> new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
             default -> new SqlError(SqlState.INTERNAL_ERROR, "internal error: " + throwable);

@@ -67,8 +67,8 @@ record BackupRepository(BackupStore store) {
         byte[] bytes = manifest.toBytes();
         store.createObject(key, bytes);
         NavigableMap<Integer, StoredObject> versions = listVersions();
-        boolean isOwn =
-                versions.get(version) instanceof StoredObject object && Arrays.equals(store.readObject(object), bytes);
+        StoredObject object = versions.get(version);
+        boolean isOwn = object != null && Arrays.equals(store.readObject(object), bytes);
         // A later version may have pruned another one of this number, with segments that this one needs.
         if (!isOwn || versions.lastKey() != version) {
             store.deleteObjects(isOwn ? List.of(key) : List.of());

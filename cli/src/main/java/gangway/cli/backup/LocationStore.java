@@ -92,8 +92,8 @@ record LocationStore(String path, BackupClient client) implements BackupStore {
         long batchBytes = 0;
         int shardCount = 1;
         for (SegmentCopy copy : copies) {
-            boolean isReused = reusableObjects.get(FileId.fromCopy(copy)) instanceof StoredObject object
-                    && object.byteCount() == copy.byteCount();
+            StoredObject object = reusableObjects.get(FileId.fromCopy(copy));
+            boolean isReused = object != null && object.byteCount() == copy.byteCount();
             if (isReused && copy.defaultColumnIds().isEmpty()) {
                 progress.recordSegment(copy, /* wasCopied= */ false);
                 continue;

@@ -80,7 +80,8 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IOException("%s is not a complete backup: it has no manifest".formatted(source));
         }
         int version = selectedVersion == null ? versions.lastKey() : selectedVersion;
-        if (!(versions.get(version) instanceof StoredObject manifestObject)) {
+        StoredObject manifestObject = versions.get(version);
+        if (manifestObject == null) {
             throw new IOException("%s has no version %s, but only %s".formatted(source, version, versions.keySet()));
         }
         BackupManifest manifest = repository.readManifest(manifestObject);

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class BackupVersionsTest {
     private static final String DIGEST_SQL = "SELECT count(*), sum(id), sum(length(note)) FROM %s";
 
-    private enum Destination {
+    enum Destination {
         DIRECTORY,
         LOCATION
     }
@@ -170,6 +171,34 @@ class BackupVersionsTest {
         runCommand("restore", destination, "--skip-snapshots").requireSuccess();
         assertThat(cluster.queryRows("SELECT nspname FROM pg_namespace WHERE nspname LIKE '%books'"))
                 .containsExactly("books");
+    }
+
+    @Test
+    void restoresKeysSequencesAndMaterializedViewsAndOmitsADamagedView() throws Exception {
+        cluster.executeSql(
+                "CREATE TABLE books.ports (id serial PRIMARY KEY, note text CHECK (note <> ''))",
+                "INSERT INTO books.ports (note) VALUES ('HAM'), ('RTM')",
+                "CREATE TABLE books.calls (port int REFERENCES books.ports NOT ENFORCED)",
+                "CREATE MATERIALIZED VIEW books.intact AS SELECT count(*) FROM books.ports",
+                "CREATE MATERIALIZED VIEW books.lost AS SELECT 1 AS n",
+                "CREATE SNAPSHOT december FOR SCHEMA books");
+        runCommand("backup", Destination.LOCATION).requireSuccess();
+        server.getStore()
+                .deleteObject(server.listObjects(prefix + "segments/").getLast().key());
+        dropEverything();
+
+        assertThat(runCommand("restore", Destination.LOCATION).output())
+                .contains("except the damaged tables [books.lost, december_books.lost]");
+
+        assertThat(cluster.queryRows("INSERT INTO books.ports (note) VALUES ('ANR') RETURNING id > 2"))
+                .containsExactly("t");
+        assertThatThrownBy(() -> cluster.executeSql("INSERT INTO books.ports VALUES (1, 'ANR')"))
+                .hasMessageContaining("duplicate key");
+        assertThat(cluster.queryRows("SELECT confrelid::regclass::text FROM pg_constraint WHERE contype = 'f'"))
+                .containsExactly("books.ports");
+        cluster.executeSql("REFRESH MATERIALIZED VIEW books.intact");
+        assertThat(cluster.queryRows("SELECT * FROM books.intact, december_books.intact"))
+                .containsExactly("3|2");
     }
 
     @Test
@@ -356,7 +385,7 @@ class BackupVersionsTest {
         return Long.parseLong(copied.group(1).replace(",", ""));
     }
 
-    private TreeMap<String, Long> listFileSizes(Destination destination) throws IOException {
+    private NavigableMap<String, Long> listFileSizes(Destination destination) throws IOException {
         TreeMap<String, Long> sizes = new TreeMap<>();
         if (destination == Destination.LOCATION) {
             server.listObjects(prefix).forEach(object -> sizes.put(object.key(), object.byteCount()));

@@ -130,6 +130,41 @@ class ObjectCopyTest {
     }
 
     @Test
+    void enforcesKeysAndChecksAndNumbersTheRowsOfASerialColumn() throws Exception {
+        executeSql("CREATE TABLE other (id bigint PRIMARY KEY, note text CHECK (note <> ''), line bigserial)");
+        writeParquet("large.parquet", LARGE_SQL);
+        writeParquet("duplicate.parquet", "SELECT 299999 AS id");
+        writeParquet("unchecked.parquet", "SELECT 0 AS id, '' AS note");
+
+        assertError("COPY other FROM '@/*e.parquet' (FORMAT parquet)", "23505");
+        assertError("COPY other FROM '@/unchecked.parquet' (FORMAT parquet)", "23514");
+        executeSql("COPY other FROM '@/large.parquet' (FORMAT parquet)");
+        assertError("COPY other (id) FROM '@/duplicate.parquet' (FORMAT parquet)", "23505");
+
+        assertThat(queryRows("SELECT count(*), count(DISTINCT line) FROM other"))
+                .containsExactly("300000|300000");
+    }
+
+    @Test
+    void followsALayoutChangeDuringTheLoad() throws Exception {
+        executeSql("INSERT INTO charges VALUES (0, 'x')");
+        writeParquet("large.parquet", LARGE_SQL);
+        AtomicBoolean isChanged = new AtomicBoolean();
+        server.getProxy().setPolicy(request -> {
+            if (!isChanged.getAndSet(true)) {
+                cluster.executeSql("ALTER TABLE charges SET (shards = 5)");
+            }
+            return Fault.NONE;
+        });
+
+        executeSql("COPY charges FROM '@/large.parquet' (FORMAT parquet)");
+
+        assertThat(queryRows(DIGEST_SQL + " WHERE id > 0")).containsExactly(LARGE_DIGEST);
+        assertThat(queryRows("SELECT count(*) FROM charges WHERE id IN (7, 70000, 299999)"))
+                .containsExactly("3");
+    }
+
+    @Test
     void loadsNestedValuesAsJsonb() throws Exception {
         executeSql("CREATE TABLE other (id int, shipment jsonb, tags jsonb, rates jsonb, grid jsonb)");
         writeParquet("nested.parquet", """
@@ -412,6 +447,14 @@ class ObjectCopyTest {
         assertError("COPY other TO '@/export/' (FORMAT parquet)", "42501", "WRITE privilege");
         assertError("COPY charges FROM '@/' (FORMAT parquet)", "42501", "table charges");
         assertError("COPY other TO 's3://unset/' (FORMAT parquet)", "55000", "GANGWAY_S3_UNSET_ENDPOINT");
+
+        cluster.executeSql("CREATE USER bob TEAM finance", "ALTER USER bob READ ONLY");
+        try (Connection reader = cluster.openConnection(0, "bob")) {
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() ->
+                            TestCluster.queryRows(reader, expandPrefix("COPY charges TO '@/export/' (FORMAT parquet)")))
+                    .withMessageContaining("WRITE privilege");
+        }
 
         cluster.executeSql("ALTER TEAM sales PAUSE");
         CompletableFuture<Void> queued = CompletableFuture.runAsync(

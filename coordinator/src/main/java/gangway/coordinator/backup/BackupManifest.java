@@ -1,5 +1,7 @@
 package gangway.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -235,7 +237,8 @@ public record BackupManifest(
             Map<Long, QualifiedName> namesById = new HashMap<>();
             for (TableConstraint constraint : table.definition().constraints()) {
                 if (constraint instanceof TableConstraint.ForeignKey key
-                        && tablesById.get(key.referencedTableId()) instanceof BackupTable referenced) {
+                        && tablesById.containsKey(key.referencedTableId())) {
+                    BackupTable referenced = requireNonNull(tablesById.get(key.referencedTableId()));
                     namesById.put(referenced.getId(), referenced.definition().name());
                 }
             }

@@ -145,7 +145,8 @@ final class LocationBackups {
                         source,
                         copies,
                         unit -> requireNonNull(candidatesByFile.get(FileId.fromCopy((SegmentCopy) unit))),
-                        null),
+                        null,
+                        tickets.createContext()),
                 work.getOutputTypes(),
                 BackupFunctions::requireAdministrator);
         verify(rows.size() == copies.size(), "the workers reported %s of %s segments", rows.size(), copies.size());
@@ -179,7 +180,7 @@ final class LocationBackups {
                 RESTORE_NANOS_PER_BYTE * ExternalUnit.sumBytes(shards));
         return tickets.runLoad(
                 "RESTORE %s FROM %s".formatted(saved.definition().name(), path.formatUrl()),
-                ExternalPlanner.createForLoad(source, shards, table),
+                ExternalPlanner.createForLoad(source, shards, table, tickets.createContext()),
                 BackupFunctions::requireAdministrator);
     }
 

@@ -6,9 +6,11 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.EvaluationContext;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.external.ExternalUnit;
+import gangway.plan.node.WriteRules;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.ExternalPlans;
 import java.util.ArrayList;
@@ -31,14 +33,28 @@ public record ExternalPlanner(
         ExternalPlans.SourceStage source,
         List<? extends ExternalUnit> units,
         @Nullable Function<ExternalUnit, List<Integer>> listCandidates,
-        @Nullable TableDefinition table)
-        implements Function<ExecutionTarget, DistributedPlan> {
+        @Nullable TableDefinition table,
+        EvaluationContext context)
+        implements WritePlanner {
     /** A request to the store takes about as long as the transfer of this many bytes. */
     private static final long UNIT_OVERHEAD_BYTES = 64 << 10;
 
     public static ExternalPlanner createForLoad(
-            ExternalPlans.SourceStage source, List<? extends ExternalUnit> units, TableDefinition table) {
-        return new ExternalPlanner(source, units, null, table);
+            ExternalPlans.SourceStage source,
+            List<? extends ExternalUnit> units,
+            TableDefinition table,
+            EvaluationContext context) {
+        return new ExternalPlanner(source, units, null, table, context);
+    }
+
+    @Override
+    public WriteRules getWriteRules() {
+        return WriteRules.NONE;
+    }
+
+    @Override
+    public EvaluationContext getContext() {
+        return context;
     }
 
     @Override

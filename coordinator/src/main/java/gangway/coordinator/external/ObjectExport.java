@@ -146,10 +146,13 @@ public final class ObjectExport {
 
     /** The marker is also the lock between exports to one prefix. */
     private void createMarker(ObjectStore store) {
-        if (!store.tryCreateObject(markerKey, markerBytes)
-                && !(store.findObject(markerKey) instanceof StoredObject marker
-                        && marker.byteCount() == markerBytes.length
-                        && Arrays.equals(store.readBytes(marker, 0, markerBytes.length), markerBytes))) {
+        if (store.tryCreateObject(markerKey, markerBytes)) {
+            return;
+        }
+        StoredObject marker = store.findObject(markerKey);
+        if (marker == null
+                || marker.byteCount() != markerBytes.length
+                || !Arrays.equals(store.readBytes(marker, 0, markerBytes.length), markerBytes)) {
             throw createNotEmptyError();
         }
     }
@@ -190,7 +193,9 @@ public final class ObjectExport {
         try {
             store.abortUploads(keyPrefix);
             store.deleteObject(export.target().formatKey(0, 0));
-            export.uploads().forEach(upload -> store.deleteObject(getKey(upload)));
+            for (List<@Nullable Object> upload : export.uploads()) {
+                store.deleteObject(getKey(upload));
+            }
             store.deleteObject(markerKey);
         } catch (SqlException exception) {
             failure.addSuppressed(exception);

@@ -74,7 +74,7 @@ public final class ObjectImport {
                     CPU_NANOS_PER_BYTE * byteCount);
             return tickets.runLoad(
                     sql,
-                    ExternalPlanner.createForLoad(source, splitFiles(files, byteCount), table),
+                    ExternalPlanner.createForLoad(source, splitFiles(files, byteCount), table, tickets.createContext()),
                     access -> path.requirePrivilege(access, Privilege.READ));
         }
     }
@@ -85,12 +85,13 @@ public final class ObjectImport {
             int index = work.columns().indexOf(column);
             Expression value = new Expression.ColumnReference(index, column.type());
             if (index < 0) {
-                value = Analyzer.analyzeDefault(column);
-            } else if (column.defaultSql() != null && !work.hasColumnList()) {
+                value = Analyzer.analyzeDefault(table, column);
+            } else if ((column.defaultSql() != null || table.findSequence(column.id()) != null)
+                    && !work.hasColumnList()) {
                 Expression isAbsent =
                         new Expression.ColumnReference(work.columns().size() + index, DataType.BOOLEAN);
                 value = new Expression.Case(
-                        List.of(new Expression.Case.Branch(isAbsent, Analyzer.analyzeDefault(column))),
+                        List.of(new Expression.Case.Branch(isAbsent, Analyzer.analyzeDefault(table, column))),
                         value,
                         column.type());
             }

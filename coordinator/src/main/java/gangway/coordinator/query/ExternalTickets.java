@@ -9,6 +9,7 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.SessionState;
+import gangway.expression.EvaluationContext;
 import gangway.plan.external.ExportTarget;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,10 @@ public final class ExternalTickets {
         this.session = session;
         this.queries = queries;
         tickets = queries.getTickets();
+    }
+
+    public EvaluationContext createContext() {
+        return queries.createContext(session.getCatalogView());
     }
 
     /** Adds the rows of {@code planner} to its table in the transaction, and returns their number. */

@@ -63,7 +63,8 @@ public final class LakeTables {
         }
         for (String url : fileUrls) {
             for (int end = url.lastIndexOf('/'); end > 0; end = url.lastIndexOf('/', end - 1)) {
-                if (evidenceByDirectory.get(url.substring(0, end)) instanceof String evidence) {
+                String evidence = evidenceByDirectory.get(url.substring(0, end));
+                if (evidence != null) {
                     throw createError(url, evidence);
                 }
             }

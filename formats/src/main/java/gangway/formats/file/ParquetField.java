@@ -42,20 +42,21 @@ record ParquetField(SchemaNode node, List<ParquetColumn> leaves) {
 
     /** Returns the type for a new table. */
     DataType getType() {
-        return findSimpleColumn() instanceof ParquetColumn column ? column.type : JSONB;
+        ParquetColumn column = findSimpleColumn();
+        return column != null ? column.type : JSONB;
     }
 
     /** Returns the type of {@link #convertBatch}. The text of JSON is not yet validated or normalized. */
     DataType getTypeFor(DataType targetType) {
-        return findColumnFor(targetType) instanceof ParquetColumn column
-                ? column.getTypeFor(targetType)
-                : DataType.of(TypeKind.JSON);
+        ParquetColumn column = findColumnFor(targetType);
+        return column != null ? column.getTypeFor(targetType) : DataType.of(TypeKind.JSON);
     }
 
     /** {@code getReader} takes a leaf's index in the file, and {@code locator} describes a row index. */
     Vector convertBatch(DataType targetType, IntFunction<ColumnReader> getReader, IntFunction<String> locator)
             throws LoadException {
-        return findColumnFor(targetType) instanceof ParquetColumn column
+        ParquetColumn column = findColumnFor(targetType);
+        return column != null
                 ? column.convertBatch(getReader.apply(column.getIndex()), locator)
                 : new NestedValues(this, getReader, locator).convertBatch();
     }

@@ -33,7 +33,7 @@ public record ParquetOptions(
 
     /** {@code options} has the arguments of each lower-case name, and {@code isInput} tells {@code COPY FROM} from {@code COPY TO}. */
     public static ParquetOptions parse(Map<String, List<String>> options, boolean isInput, boolean hasColumnList) {
-        if (!(findValue(options, "format") instanceof String format && Ascii.equalsIgnoreCase(format, "parquet"))) {
+        if (!Ascii.equalsIgnoreCase("parquet", requireNonNullElse(findValue(options, "format"), ""))) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "COPY with object storage needs the option FORMAT parquet",

@@ -49,7 +49,7 @@ public sealed interface ExternalUnit {
             return key == null ? 0 : byteCount;
         }
 
-        public SegmentCopy withKey(String newKey) {
+        public SegmentCopy withKey(@Nullable String newKey) {
             return new SegmentCopy(groupId, tableId, shard, writeId, byteCount, newKey, defaultColumnIds);
         }
     }
