@@ -1,0 +1,5 @@
+/** A change feed with hot keys, which checks its totals. */
+@NullMarked
+package gangway.benchmark.feed;
+
+import org.jspecify.annotations.NullMarked;
