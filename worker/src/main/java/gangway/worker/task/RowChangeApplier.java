@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
@@ -22,6 +23,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.RowChange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,7 +48,7 @@ final class RowChangeApplier {
     /** A stored or added row. {@code values} is null once it is deleted. */
     private static final class Row {
         final long shard;
-        final long @Nullable [] storedId;
+        final @Nullable StoredRowId storedId;
 
         @Nullable
         List<@Nullable Object> values;
@@ -54,7 +56,7 @@ final class RowChangeApplier {
         /** The statement that changed it last, or -1. */
         long statementIndex = -1;
 
-        Row(@Nullable List<@Nullable Object> values, long shard, long @Nullable [] storedId) {
+        Row(@Nullable List<@Nullable Object> values, long shard, @Nullable StoredRowId storedId) {
             this.values = values;
             this.shard = shard;
             this.storedId = storedId;
@@ -178,8 +180,19 @@ final class RowChangeApplier {
     }
 
     private void applyChunk(boolean isLast) {
-        Map<List<Long>, Row> rowsById = new HashMap<>();
-        lookups.forEach(lookup -> lookUpRows(lookup, rowsById));
+        Map<StoredRowId, Row> rowsById = new HashMap<>();
+        for (Lookup lookup : lookups) {
+            lookUpRows(lookup, rowsById);
+            if (isLast) {
+                writer.setKnownRows(
+                        lookup.columnIds(),
+                        new HashMap<>(Maps.transformValues(
+                                lookup.rowsByKey(),
+                                rows -> rows.stream()
+                                        .map(row -> requireNonNull(row.storedId))
+                                        .toList())));
+            }
+        }
         for (Input input : inputs) {
             applyInput(input);
             if (affectedRows.size() >= Batch.MAX_ROW_COUNT) {
@@ -201,7 +214,7 @@ final class RowChangeApplier {
     }
 
     /** Gives {@code lookup} an entry for the key of each input, with the stored rows that have it. */
-    private void lookUpRows(Lookup lookup, Map<List<Long>, Row> rowsById) {
+    private void lookUpRows(Lookup lookup, Map<StoredRowId, Row> rowsById) {
         Set<Integer> shards = new TreeSet<>();
         for (Input input : inputs) {
             if (RowKey.extractKey(input.values(), lookup.columns()) instanceof RowKey key) {
@@ -212,22 +225,20 @@ final class RowChangeApplier {
         if (shards.isEmpty()) {
             return;
         }
-        int columnCount = table.columns().size();
-        List<DataType> types = ImmutableList.copyOf(Iterables.concat(
-                table.getColumnTypes(), Lists.transform(ColumnDefinition.ROW_ID, ColumnDefinition::type)));
+        List<DataType> types = table.getColumnTypes();
         storedRows.scanRows(
                 shards,
                 Lists.transform(table.columns(), ColumnDefinition::id),
                 storedRows.createFilters(lookup.columnIds(), lookup.rowsByKey().keySet()),
                 batch -> {
-                    for (List<@Nullable Object> values : batch.toRows(types)) {
+                    List<List<@Nullable Object>> scannedRows =
+                            new Batch(batch.rowCount(), Arrays.copyOf(batch.columns(), types.size())).toRows(types);
+                    for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                        List<@Nullable Object> values = scannedRows.get(rowIndex);
                         List<Row> rows = lookup.rowsByKey().get(RowKey.extractKey(values, lookup.columns()));
                         if (rows != null) {
-                            long shard = getLong(values, columnCount);
-                            long[] id = {getLong(values, columnCount + 1), getLong(values, columnCount + 2)};
                             rows.add(rowsById.computeIfAbsent(
-                                    List.of(shard, id[0], id[1]),
-                                    _ -> new Row(values.subList(0, columnCount), shard, id)));
+                                    StoredRowId.readFrom(batch, rowIndex), id -> new Row(values, id.shard(), id)));
                             chunkBytes += estimateBytes(values);
                         }
                     }
@@ -402,9 +413,9 @@ final class RowChangeApplier {
                 // An earlier chunk may have deleted it.
                 if (row.storedId != null
                         && !writer.deleteRow(
-                                (int) row.shard,
-                                row.storedId[0],
-                                row.storedId[1],
+                                row.storedId.shard(),
+                                row.storedId.writeId(),
+                                row.storedId.rowIndex(),
                                 /* isUpdate= */ row.values != null)) {
                     throw createRepetitionError();
                 }

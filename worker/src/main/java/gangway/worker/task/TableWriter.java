@@ -193,6 +193,11 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
     }
 
+    /** See {@link UniqueKeyChecker#setKnownRows}. */
+    void setKnownRows(List<Integer> columnIds, Map<RowKey, List<StoredRowId>> rowsByKey) {
+        keyCheckers.forEach(checker -> checker.setKnownRows(columnIds, rowsByKey));
+    }
+
     boolean returnsRows() {
         return returnedValues != null;
     }

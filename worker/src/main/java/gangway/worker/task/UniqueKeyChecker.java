@@ -1,7 +1,6 @@
 package gangway.worker.task;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -56,6 +55,9 @@ final class UniqueKeyChecker {
 
     private long keptBytes;
 
+    /** The results of lookups that the writer has already made, which need no second scan. */
+    private Map<RowKey, List<StoredRowId>> knownRowsByKey = Map.of();
+
     UniqueKeyChecker(
             TableConstraint.Key key,
             StoredRows storedRows,
@@ -95,6 +97,13 @@ final class UniqueKeyChecker {
         }
     }
 
+    /** Takes the stored rows that have each of some values in {@code columnIds}, if those are the columns of this key. */
+    void setKnownRows(List<Integer> columnIds, Map<RowKey, List<StoredRowId>> rowsByKey) {
+        if (columnIds.equals(key.columnIds())) {
+            knownRowsByKey = rowsByKey;
+        }
+    }
+
     /** Throws 23505 for a duplicate. The write's segments must be stored. */
     void checkKeys() {
         List<ShardWriter> writers = writersByShard.values().stream()
@@ -103,7 +112,14 @@ final class UniqueKeyChecker {
         Set<RowKey> keys = keptKeys;
         if (keys == null) {
             writers.forEach(this::checkLargeSegment);
-        } else if (!keys.isEmpty()) {
+            return;
+        }
+        knownRowsByKey.forEach((value, rows) -> {
+            if (keys.remove(value) && !Iterables.all(rows, this::isDeleted)) {
+                throw value.createViolation(storedRows.table(), key, session);
+            }
+        });
+        if (!keys.isEmpty()) {
             storedRows.scanRows(
                     Lists.transform(writers, writer -> writer.getId().shard()),
                     key.columnIds(),
@@ -248,11 +264,11 @@ final class UniqueKeyChecker {
 
     /** Returns whether this write deletes the scanned row. */
     private boolean isDeleted(Batch rows, int rowIndex) {
-        ShardWriter writer =
-                requireNonNull(writersByShard.get((int) TableWriter.getLongs(rows, types.size())[rowIndex]));
-        return writer.getEncoder()
-                .deletesRow(
-                        TableWriter.getLongs(rows, types.size() + 1)[rowIndex],
-                        TableWriter.getLongs(rows, types.size() + 2)[rowIndex]);
+        return isDeleted(StoredRowId.readFrom(rows, rowIndex));
+    }
+
+    private boolean isDeleted(StoredRowId id) {
+        ShardWriter writer = writersByShard.get(id.shard());
+        return writer != null && writer.getEncoder().deletesRow(id.writeId(), id.rowIndex());
     }
 }
