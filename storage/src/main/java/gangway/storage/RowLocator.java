@@ -97,6 +97,7 @@ final class RowLocator {
         ColumnReader writeIdReader = new ColumnReader(writeIdColumn);
         ColumnReader rowIndexReader = new ColumnReader(rowIndexColumn);
         RowSelection selection = new RowSelection();
+        RowIdFilter filter = null;
         for (RowGroup rowGroup : rowGroups) {
             Chunk writeIds = requireNonNull(writeIdReader.findChunk(rowGroup));
             if (!ids.hasIdWithin(writeIds.minimum(), writeIds.maximum(), 0, Integer.MAX_VALUE)) {
@@ -110,8 +111,10 @@ final class RowLocator {
                         writeIdZone.minimum(), writeIdZone.maximum(), rowIndexZone.minimum(), rowIndexZone.maximum())) {
                     RowRange range = RowRange.ofBlock(rowGroup, blockIndex);
                     selection.selectAll(range.rowCount());
+                    filter = filter == null ? new RowIdFilter(ids) : filter;
                     searchBlock(
                             ids,
+                            filter,
                             range,
                             ((LongVector) writeIdReader.readVector(range, selection)).values(),
                             ((LongVector) rowIndexReader.readVector(range, selection)).values(),
@@ -122,9 +125,15 @@ final class RowLocator {
     }
 
     private static void searchBlock(
-            RowIdSet ids, RowRange range, long[] writeIds, long[] rowIndexes, RowConsumer consumer) {
+            RowIdSet ids,
+            RowIdFilter filter,
+            RowRange range,
+            long[] writeIds,
+            long[] rowIndexes,
+            RowConsumer consumer) {
         for (int index = 0; index < range.rowCount(); index++) {
-            RoaringBitmap searchedIndexes = ids.findRowIndexes(writeIds[index]);
+            RoaringBitmap searchedIndexes =
+                    filter.mayContain(writeIds[index], rowIndexes[index]) ? ids.findRowIndexes(writeIds[index]) : null;
             if (searchedIndexes != null && searchedIndexes.contains((int) rowIndexes[index])) {
                 consumer.acceptRow(range.getFirstRowIndex() + index, writeIds[index], (int) rowIndexes[index]);
             }

@@ -101,11 +101,22 @@ record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greate
         int start = Math.max(0, countPagesUpTo(fingerprint) - 1) * Extent.PAGE_BYTES;
         int end = Math.min(countPagesUpTo(fingerprint | GRANULE_MASK) * Extent.PAGE_BYTES, extent.length());
         int startOffset = reader.loadRange(rowGroup, extent, start, end);
-        for (int offset = startOffset; offset < startOffset + end - start; offset += Integer.BYTES) {
-            int granule = (int) ByteWords.readWord(reader.getBytes(), offset) ^ fingerprint;
-            if (granule <= GRANULE_MASK) {
-                granulesByBlock[granule / Integer.SIZE] |= 1 << granule;
+        byte[] bytes = reader.getBytes();
+        int entryCount = (end - start) / Integer.BYTES;
+        int index = 0;
+        for (int step = Integer.highestOneBit(entryCount); step > 0; step >>= 1) {
+            if (index + step <= entryCount
+                    && (int) ByteWords.readWord(bytes, startOffset + (index + step - 1) * Integer.BYTES)
+                            < fingerprint) {
+                index += step;
             }
+        }
+        for (; index < entryCount; index++) {
+            int granule = (int) ByteWords.readWord(bytes, startOffset + index * Integer.BYTES) ^ fingerprint;
+            if (granule > GRANULE_MASK) {
+                return;
+            }
+            granulesByBlock[granule / Integer.SIZE] |= 1 << granule;
         }
     }
 
