@@ -192,7 +192,7 @@ final class InterleavedClient implements AutoCloseable {
     }
 
     private Script drawScript() {
-        TransactionGenerator generator = new TransactionGenerator(random);
+        TransactionGenerator generator = new TransactionGenerator(random, committed.hasKeys());
         if (random.nextInt(3) == 0) {
             return new Script(null, false, List.of(generator.drawStatement()), new ArrayList<>());
         }

@@ -25,10 +25,11 @@ import org.junit.jupiter.api.Timeout;
  * tables always equal the model's.
  *
  * <p>The properties {@code gangway.transactions.seed} and {@code gangway.transactions.seeds} give the first seed and their number.
- * A sixth more, with negative seeds, run in a {@link FairTeam} with changing priorities.
+ * A sixth more, with negative seeds, run in a {@link FairTeam} with changing priorities. A third more have primary keys and upserts.
  */
 class InterleavedTransactionTest extends ClientTestBase {
     private static final int STEP_COUNT = 70;
+    private static final long FIRST_KEYED_SEED = 1L << 40;
     private static final int CONCURRENT_SEED_COUNT = 12;
 
     @Test
@@ -39,7 +40,10 @@ class InterleavedTransactionTest extends ClientTestBase {
         FairTeam.createTeam(client);
         List<Callable<String>> runs = LongStream.concat(
                         LongStream.range(firstSeed, firstSeed + seedCount / 6).map(seed -> -1 - seed),
-                        LongStream.range(firstSeed, firstSeed + seedCount))
+                        LongStream.concat(
+                                LongStream.range(firstSeed, firstSeed + seedCount),
+                                LongStream.range(firstSeed, firstSeed + seedCount / 3)
+                                        .map(seed -> FIRST_KEYED_SEED + seed)))
                 .<Callable<String>>mapToObj(seed -> () -> findFailure(seed))
                 .toList();
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_SEED_COUNT)) {
@@ -68,7 +72,7 @@ class InterleavedTransactionTest extends ClientTestBase {
 
     private static void runSeed(long seed, List<String> transcript, Closer closer) throws IOException {
         Random random = new Random(new SplittableRandom(seed).nextLong());
-        ModelDatabase model = new ModelDatabase();
+        ModelDatabase model = new ModelDatabase(seed >= FIRST_KEYED_SEED);
         String schema = ("seed_" + seed).replace('-', '_');
         List<InterleavedClient> clients = new ArrayList<>();
         for (int index = random.nextInt(2, 5); index >= 0; index--) {
@@ -116,9 +120,9 @@ class InterleavedTransactionTest extends ClientTestBase {
         client.sendSql("""
                 CREATE SCHEMA %s;
                 CREATE TABLE commits (request_id text, process_id int);
-                CREATE TABLE a (k int, v int) WITH (shards = 3) DISTRIBUTED BY (k);
-                CREATE TABLE b (k int, v int) DISTRIBUTED REPLICATED;
-                CREATE TABLE c (k int, v int)""".formatted(schema));
+                CREATE TABLE a (k int%2$s, v int) WITH (shards = 3) DISTRIBUTED BY (k);
+                CREATE TABLE b (k int%2$s, v int) DISTRIBUTED REPLICATED;
+                CREATE TABLE c (k int%2$s, v int)""".formatted(schema, model.hasKeys() ? " PRIMARY KEY" : ""));
         int rowCount = TransactionGenerator.KEY_COUNT * 3 / 4;
         for (String name : TransactionGenerator.TABLE_NAMES) {
             client.sendSql("INSERT INTO %s SELECT k, 0 FROM generate_series(0, %s) k".formatted(name, rowCount - 1));
@@ -135,7 +139,11 @@ class InterleavedTransactionTest extends ClientTestBase {
     private static void changeLayout(InterleavedClient client, ModelDatabase model, Random random) throws IOException {
         String name = TransactionGenerator.TABLE_NAMES.get(random.nextInt(TransactionGenerator.TABLE_NAMES.size()));
         String layout = List.of(
-                        "REPLICATED", "RANDOMLY", "BY (k)", "BY (k), SET (shards = 2)", "BY (k), SET (shards = 5)")
+                        "REPLICATED",
+                        model.hasKeys() ? "BY (k)" : "RANDOMLY",
+                        "BY (k)",
+                        "BY (k), SET (shards = 2)",
+                        "BY (k), SET (shards = 5)")
                 .get(random.nextInt(5));
         assertThat(client.sendSql("ALTER TABLE %s SET DISTRIBUTED %s".formatted(name, layout)))
                 .isEqualTo("ALTER TABLE");

@@ -26,11 +26,21 @@ final class ModelDatabase {
 
     record TableState(List<Row> rows, int dataVersion, int schemaVersion) {}
 
+    private final boolean hasKeys;
     private final Map<String, Object> idsByName = new HashMap<>();
     private final Map<Object, TableState> tablesById = new HashMap<>();
 
+    ModelDatabase(boolean hasKeys) {
+        this.hasKeys = hasKeys;
+    }
+
+    /** Returns whether {@code k} is the primary key of each table. */
+    boolean hasKeys() {
+        return hasKeys;
+    }
+
     ModelDatabase createCopy() {
-        ModelDatabase copy = new ModelDatabase();
+        ModelDatabase copy = new ModelDatabase(hasKeys);
         copy.idsByName.putAll(idsByName);
         copy.tablesById.putAll(tablesById);
         return copy;

@@ -102,6 +102,38 @@ final class ModelTransaction {
                 () -> isUnchanged(id, before)));
     }
 
+    boolean hasKey(String name, int key) {
+        useTable(name);
+        return createView().getRows(name).stream().anyMatch(row -> row.key == key);
+    }
+
+    /** Inserts a row with an enforced key unless the transaction sees one, and returns the number of inserted rows. */
+    int insertIfAbsent(String name, Row row) {
+        if (hasKey(name, row.key)) {
+            return 0;
+        }
+        Object id = useTable(name);
+        TableState before = getBase().findTable(id);
+        insertRows(name, List.of(row));
+        steps.add(new Step(
+                _ -> {},
+                () -> committed.findTable(id).rows().stream()
+                        .noneMatch(
+                                other -> other.key == row.key && !before.rows().contains(other)),
+                () -> isUnchanged(id, before)));
+        return 1;
+    }
+
+    /** Adds an upsert that may be buffered, and so may replace a row that is committed after it. */
+    void replaceRow(String name, Row row) {
+        Object id = useTable(name);
+        TableState before = getBase().findTable(id);
+        steps.add(new Step(
+                database -> database.changeRows(id, other -> other.key == row.key, List.of(row)),
+                () -> true,
+                () -> isUnchanged(id, before)));
+    }
+
     void createTable(String name, List<Row> rows) {
         Object id = new Object();
         steps.add(new Step(database -> database.createTable(name, id, rows), () -> true, () -> true));

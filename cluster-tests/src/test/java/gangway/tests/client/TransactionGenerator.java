@@ -10,8 +10,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Draws statements on tables with the columns {@code k} and {@code v}, each with its effect on the model. */
-record TransactionGenerator(Random random) {
+/** Draws statements on tables with the columns {@code k} and {@code v}, each with its effect on the model. With {@code hasKeys}, {@code k} is the primary key. */
+record TransactionGenerator(Random random, boolean hasKeys) {
     static final List<String> TABLE_NAMES = List.of("a", "b", "c");
     static final int KEY_COUNT = 16;
 
@@ -44,7 +44,8 @@ record TransactionGenerator(Random random) {
         Collections.shuffle(names, random);
         String name = names.getFirst();
         String otherName = names.getLast();
-        return switch (random.nextInt(30)) {
+        // A copy of a table would lack the key.
+        return switch (hasKeys ? 4 + random.nextInt(26) : random.nextInt(30)) {
             case 0 -> List.of(createRename(name, spareName), createCopy(name, spareName), createDrop(spareName));
             case 1 -> List.of(createCopy(spareName, name), createDrop(name), createRename(spareName, name));
             case 2 ->
@@ -72,7 +73,11 @@ record TransactionGenerator(Random random) {
         Predicate<Row> hasKey = row -> row.key == key;
         UnaryOperator<Row> increment = row -> new Row(row.key, row.value + value, false);
         Consumer<ModelTransaction> insertion = model -> model.insertRows(name, List.of(new Row(key, value, true)));
-        return switch (random.nextInt(20)) {
+        int kind = random.nextInt(20);
+        if (hasKeys && (kind <= 3 || kind == 8 || (kind >= 10 && kind <= 12))) {
+            return drawKeyedStatement(name, key, mergedKey, value);
+        }
+        return switch (kind) {
             case 0, 1, 2 ->
                 createCommand(
                         "INSERT INTO %s (k, v) VALUES (%s, %s)".formatted(name, key, value), "INSERT 0 1", insertion);
@@ -123,6 +128,43 @@ record TransactionGenerator(Random random) {
                 new ModelStatement(
                         ModelDatabase.formatQuery(name),
                         model -> model.readTable(name).formatRows(name));
+        };
+    }
+
+    /** Draws a statement that may add {@code newKey}, and cannot fail with 23505. */
+    private ModelStatement drawKeyedStatement(String name, int oldKey, int newKey, int value) {
+        String insert = "INSERT INTO %s AS t (k, v) VALUES (%s, %s) ON CONFLICT (k) DO ".formatted(name, newKey, value);
+        String absence = "NOT EXISTS (SELECT 1 FROM %s WHERE k = %s)".formatted(name, newKey);
+        Function<ModelTransaction, String> insertIfAbsent =
+                model -> "INSERT 0 " + model.insertIfAbsent(name, new Row(newKey, value, true));
+        return switch (random.nextInt(5)) {
+            case 0 ->
+                createCommand(
+                        insert + "UPDATE SET v = excluded.v",
+                        "INSERT 0 1",
+                        model -> model.replaceRow(name, new Row(newKey, value, true)));
+            case 1 ->
+                createCommand(insert + "UPDATE SET v = t.v + excluded.v", "INSERT 0 1", model -> {
+                    if (model.changeRows(
+                                    name, row -> row.key == newKey, row -> new Row(newKey, row.value + value, false))
+                            == 0) {
+                        var _ = insertIfAbsent.apply(model);
+                    }
+                });
+            case 2 -> new ModelStatement(insert + "NOTHING", insertIfAbsent);
+            case 3 ->
+                new ModelStatement(
+                        "INSERT INTO %s (k, v) SELECT %s, %s WHERE %s".formatted(name, newKey, value, absence),
+                        insertIfAbsent);
+            default ->
+                new ModelStatement(
+                        "UPDATE %s SET k = %s, v = %s WHERE k = %s AND %s"
+                                .formatted(name, newKey, value, oldKey, absence),
+                        model -> {
+                            boolean isMoved = !model.hasKey(name, newKey)
+                                    && model.changeRows(name, row -> row.key == oldKey, _ -> null) > 0;
+                            return "UPDATE " + (isMoved ? model.insertIfAbsent(name, new Row(newKey, value, true)) : 0);
+                        });
         };
     }
 

@@ -46,6 +46,11 @@ final class AdministrationClients {
                     "counters SET DISTRIBUTED BY (id)",
                     "replicated_entries SET DISTRIBUTED REPLICATED"),
             List.of(
+                    "keyed_entries SET DISTRIBUTED BY (batch_id)",
+                    "claims SET DISTRIBUTED REPLICATED",
+                    "keyed_entries SET DISTRIBUTED BY (row_index), SET (shards = 5)",
+                    "claims SET DISTRIBUTED BY (slot)"),
+            List.of(
                     "charges SET (shards = 7)",
                     "shipments SET (shards = 7)",
                     "charges SET (shards = 4)",

@@ -60,6 +60,7 @@ public final class Workload implements AutoCloseable {
     private final WriteClients writes;
     private final ReadClients reads;
     private final AdministrationClients administration;
+    private final ClaimClients claims;
     private final List<TraceQuery> trace;
     private final SqlSession adminSession;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -88,6 +89,7 @@ public final class Workload implements AutoCloseable {
         tickets = new TicketClient(endpoints, history);
         writes = new WriteClients(history, tickets);
         administration = new AdministrationClients(history);
+        claims = new ClaimClients(history, administration);
         reads = new ReadClients(history, tickets, AnswerChecker.computeAnswers(tables, trace, ProgressListener.SILENT));
     }
 
@@ -175,6 +177,7 @@ public final class Workload implements AutoCloseable {
         history.appendEvent(new Event.Recovery(System.currentTimeMillis(), leftovers));
         writes.readBatches(adminSession, 0);
         writes.readCounters(adminSession);
+        claims.verifyClaims(adminSession);
         reads.readWorkerCounters(adminSession, teams);
         administration.verifyCompaction(adminSession);
         administration.verifyQueryHistory(adminSession);
@@ -192,6 +195,8 @@ public final class Workload implements AutoCloseable {
                 new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
                 new Client("http_writer", anyCoordinator, 500, _ -> writes.writeBatchOverHttp("http_writer")),
                 new Client("merger", anyCoordinator, 500, writes::mergeBatch),
+                new Client("feed", anyCoordinator, 500, writes::feedBatch),
+                new Client("reader", anyCoordinator, 2000, claims::verifyClaims),
                 new Client("reader", anyCoordinator, 5000, session -> writes.readBatches(session, 0)),
                 new Client(
                         "admin",
@@ -206,6 +211,7 @@ public final class Workload implements AutoCloseable {
             IntSupplier coordinator = () -> coordinatorIndex;
             clients.add(new Client(Event.getHolderTeam("coordinator-" + index), coordinator, 200, reads::holdThreads));
             clients.add(new Client("writer_" + index, coordinator, 300, writes::writeBatch));
+            clients.add(new Client("claimer_" + index, coordinator, 100, claims::claimSlots));
             clients.add(new Client("incrementer_" + index, coordinator, 500, writes::incrementCounters));
             clients.add(new Client("reader", coordinator, 300, writes::readRecentBatches));
             clients.add(new Client("reader", coordinator, 300, writes::readCounters));
@@ -229,7 +235,7 @@ public final class Workload implements AutoCloseable {
 
     private void createSchema() throws SQLException {
         try (Connection connection = endpoints.openConnection(0, "admin")) {
-            for (String sql : Iterables.concat(ReadClients.SCHEMA, WriteClients.SCHEMA)) {
+            for (String sql : Iterables.concat(ReadClients.SCHEMA, WriteClients.SCHEMA, List.of(ClaimClients.SCHEMA))) {
                 SqlSession.executeUpdate(connection, sql);
             }
             for (String team : teams) {

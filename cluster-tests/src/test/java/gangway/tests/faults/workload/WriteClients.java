@@ -2,6 +2,7 @@ package gangway.tests.faults.workload;
 
 import static gangway.tests.faults.history.Event.ROWS_PER_WRITE;
 import static gangway.tests.faults.workload.SqlSession.executeUpdate;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import gangway.tests.faults.history.Call;
@@ -15,6 +16,8 @@ import gangway.tests.faults.history.Event.Submission;
 import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.workload.SqlSession.Reply;
 import java.io.StringReader;
+import java.sql.PreparedStatement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +34,7 @@ final class WriteClients {
             "CREATE TABLE entries (batch_id bigint, row_index int, version int, note text) WITH (shards = 6) DISTRIBUTED BY (row_index)",
             "CREATE TABLE replicated_entries (batch_id bigint, row_index int, version int, note text) DISTRIBUTED REPLICATED",
             "CREATE TABLE inbox (LIKE entries)",
+            "CREATE TABLE keyed_entries (LIKE entries, PRIMARY KEY (batch_id, row_index)) WITH (shards = 6) DISTRIBUTED BY (row_index)",
             "CREATE TABLE counters (id int, total bigint) WITH (shards = 6) DISTRIBUTED BY (id)",
             "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n");
 
@@ -39,7 +43,7 @@ final class WriteClients {
      * The first notes have about 1 KiB, so that compaction soon turns their dictionaries into plain text. The count falls by one with each batch, which keeps the tables of a long run small.
      */
     private static final int MAX_NOTE_REPEAT_COUNT = 300;
-    /** A row's {@code note}, which is NULL in a third of the rows. {@link #formatCopyRow} computes the same value. */
+    /** A row's {@code note}, which is NULL in a third of the rows. {@link #computeNote} computes the same value. */
     private static final String NOTE_SQL = "CASE WHEN mod(batch_id + row_index, 3) > 0"
             + " THEN repeat(batch_id || ':' || row_index || ' ', greatest(1, " + MAX_NOTE_REPEAT_COUNT
             + " - batch_id::int)) END";
@@ -101,6 +105,28 @@ final class WriteClients {
         }
     }
 
+    /**
+     * Advances a new batch of a table with a key by one to three states, each as a driver's batch of single rows. The upserts are sent
+     * twice, so the second run must find the rows of the first, whatever became of that.
+     */
+    void feedBatch(SqlSession session) {
+        long batchId = nextBatchId.getAndIncrement();
+        String upsert =
+                "INSERT INTO keyed_entries AS e (note, batch_id, row_index, version) VALUES (?, ?, ?, 1) ON CONFLICT (batch_id, row_index) DO UPDATE SET note = "
+                        + (batchId % 2 == 0 ? "excluded.note" : "e.note WHERE e.version = 1");
+        String condition = " WHERE note IS NOT DISTINCT FROM ? AND batch_id = ? AND row_index = ?";
+        var _ = sendRowStatements(session, batchId, BatchState.INSERTED, upsert);
+        var _ = sendRowStatements(session, batchId, BatchState.INSERTED, upsert)
+                && batchId % 3 > 0
+                && sendRowStatements(
+                        session,
+                        batchId,
+                        BatchState.UPDATED,
+                        "UPDATE keyed_entries SET version = version + 1" + condition)
+                && batchId % 3 > 1
+                && sendRowStatements(session, batchId, BatchState.DELETED, "DELETE FROM keyed_entries" + condition);
+    }
+
     /** Inserts a batch into the table that {@link TransactionClients#rotateInbox} empties. */
     void writeBatchToInbox(SqlSession session) {
         long batchId = nextBatchId.getAndIncrement();
@@ -148,7 +174,8 @@ final class WriteClients {
                 """
                 SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
                        count(*) FILTER (WHERE note IS DISTINCT FROM %s)
-                FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries UNION ALL SELECT * FROM inbox) e
+                FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries UNION ALL SELECT * FROM inbox
+                    UNION ALL SELECT * FROM keyed_entries) e
                 WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, firstBatchId),
                 row -> new BatchRows(
                         row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6)));
@@ -199,6 +226,25 @@ final class WriteClients {
             session.close();
         }
         return isConfirmed;
+    }
+
+    /** Sends {@code sql}, whose parameters are a row's note and key, for each row. Half of the batches have a transaction block. */
+    private boolean sendRowStatements(SqlSession session, long batchId, BatchState state, String sql) {
+        Reply<Long> reply = session.sendRequest(0L, connection -> {
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                for (int rowIndex = 1; rowIndex <= ROWS_PER_WRITE; rowIndex++) {
+                    statement.setString(1, computeNote(batchId, rowIndex));
+                    statement.setLong(2, batchId);
+                    statement.setInt(3, rowIndex);
+                    statement.addBatch();
+                }
+                connection.setAutoCommit(batchId % 4 < 2);
+                long rowCount = Arrays.stream(statement.executeBatch()).sum();
+                connection.setAutoCommit(true);
+                return rowCount;
+            }
+        });
+        return recordWrite(reply, batchId, state, "batch", true);
     }
 
     private boolean sendCopy(SqlSession session, long batchId) {
@@ -255,8 +301,11 @@ final class WriteClients {
     }
 
     private static String formatCopyRow(long batchId, int rowIndex) {
+        return batchId + "\t" + rowIndex + "\t1\t" + requireNonNullElse(computeNote(batchId, rowIndex), "\\N") + "\n";
+    }
+
+    private static String computeNote(long batchId, int rowIndex) {
         int repeatCount = (int) Math.max(1, MAX_NOTE_REPEAT_COUNT - batchId);
-        String note = (batchId + rowIndex) % 3 > 0 ? (batchId + ":" + rowIndex + " ").repeat(repeatCount) : "\\N";
-        return batchId + "\t" + rowIndex + "\t1\t" + note + "\n";
+        return (batchId + rowIndex) % 3 > 0 ? (batchId + ":" + rowIndex + " ").repeat(repeatCount) : null;
     }
 }
