@@ -131,6 +131,26 @@ class HotKeyTest extends ClientTestBase {
     }
 
     @Test
+    void spreadsOnlyByColumnsOfEveryEnforcedKey() throws SQLException {
+        client.execute(
+                "CREATE TABLE trips WITH (shards = 7, spread_by = 'leg') DISTRIBUTED BY (account) AS SELECT n AS id, -n AS leg, coalesce(%s, 0) AS account FROM generate_series(1, 220000) n"
+                        .formatted(ACCOUNT_SQL));
+        String columnSql = "SELECT DISTINCT spread_column FROM gangway.hot_keys WHERE table_name = 'trips'";
+        client.waitForRows(columnSql, "leg");
+        client.assertError("0A000", "ALTER TABLE trips ADD PRIMARY KEY (account, id)");
+
+        client.execute("ALTER TABLE trips SET (spread_by = 'id')", "ALTER TABLE trips ADD PRIMARY KEY (account, id)");
+
+        client.assertRows(columnSql, "id");
+        client.assertError("0A000", "ALTER TABLE trips SET (spread_by = 'leg')");
+        client.assertError("23505", "INSERT INTO trips VALUES (10, 0, 7)");
+        client.execute(
+                "INSERT INTO trips SELECT n, 0, 7 FROM generate_series(10, 1000, 10) n ON CONFLICT (account, id) DO UPDATE SET leg = 0");
+        client.assertRows("SELECT count(*), count(*) FILTER (WHERE leg = 0) FROM trips", "220000|100");
+        client.assertRows("SELECT leg FROM trips WHERE account = 7 AND id = 500", "0");
+    }
+
+    @Test
     void readsThePastAndRestoresABackupAcrossLayouts(@TempDir Path directory) throws SQLException, IOException {
         client.execute(
                 "CREATE TABLE calls WITH (shards = 7, spread_by = 'none') DISTRIBUTED BY (account) AS SELECT n AS id, -n AS trunk, %s AS account FROM generate_series(1, 220000) n"
