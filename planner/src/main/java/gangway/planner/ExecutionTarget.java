@@ -45,6 +45,18 @@ public record ExecutionTarget(
                 newFactorByEstimate);
     }
 
+    /** Returns a target on whose reachable workers no task waits. */
+    public ExecutionTarget ignoreBacklog() {
+        return new ExecutionTarget(
+                layout,
+                threadLimit,
+                avoidedWorkers,
+                worker -> Double.isInfinite(delayNanosByWorker.applyAsDouble(worker)) ? Double.POSITIVE_INFINITY : 0,
+                _ -> Double.NaN,
+                allowsRemoteWriters,
+                workFactorByEstimate);
+    }
+
     StageScheduler createScheduler() {
         return new StageScheduler(
                 layout,

@@ -12,6 +12,7 @@ import gangway.control.protocol.WorkerLoad;
 import gangway.control.query.AttemptTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultSpool;
 import gangway.expression.EvaluationContext;
@@ -70,6 +71,7 @@ final class Attempt {
     record Result(@Nullable FailureCause failure, List<Integer> unconfirmedWorkers, List<QueryReport> reports) {}
 
     private final ExecutionServices services;
+    private final QueryRequest request;
     private final Grant grant;
     private final DistributedPlan plan;
     private final Catalog catalog;
@@ -100,12 +102,14 @@ final class Attempt {
 
     Attempt(
             ExecutionServices services,
+            QueryRequest request,
             Grant grant,
             DistributedPlan plan,
             Catalog catalog,
             ResultSpool spool,
             Listener listener) {
         this.services = services;
+        this.request = request;
         this.grant = grant;
         this.plan = plan;
         this.catalog = catalog;
@@ -114,6 +118,10 @@ final class Attempt {
         initiallyUnreachableWorkers = services.workers().getHealth().getUnreachableWorkers();
         initiallyDegradedWorkers = services.workers().getHealth().getDegradedWorkers();
         tracker = new AttemptTracker(grant, catalog::getWorkerName, this::sendCancel);
+    }
+
+    QueryRequest getRequest() {
+        return request;
     }
 
     Grant getGrant() {

@@ -100,7 +100,7 @@ final class AttemptRunner implements Attempt.Listener {
         // Splits may read the version of an earlier grant.
         CachedRead cachedRead = splits == null ? statement.findCachedRead() : null;
         caching = cachedRead == null ? null : cachedRead.startAttempt();
-        Attempt attempt = new Attempt(services, grant, run.plan(), run.catalog(), spool, this);
+        Attempt attempt = new Attempt(services, specification.request(), grant, run.plan(), run.catalog(), spool, this);
         startNextRun(attempt);
         running = new RunningAttempt(attempt, new AttemptWatchdog(services, events, statement, attempt));
         retries.onAttemptStarted(grant);

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class PlanSelector {
     private final WorkerHealth health;
     private final ControlPlane controlPlane;
     private final CpuTimeHistory cpuTimes;
+    private final BooleanSupplier bypassesBacklog;
 
     /** Null for work without SQL, such as {@code COPY} and compaction. */
     private final CpuTimeHistory.@Nullable Shape shape;
@@ -71,6 +73,7 @@ final class PlanSelector {
         health = services.workers().getHealth();
         controlPlane = services.controlPlane();
         cpuTimes = services.cpuTimes();
+        bypassesBacklog = () -> BacklogBypass.isExpected(request, services);
         shape = work.planner() instanceof StatementPlanner(BoundQuery query)
                 ? CpuTimeHistory.Shape.create(
                         controlPlane.getCatalog(), team, request.isPrivileged(), query.getShapeHash())
@@ -170,15 +173,15 @@ final class PlanSelector {
         // The managers check the committed limit, which the transaction may have raised in its catalog.
         int maxThreadCount = Math.min(
                 catalog.getMaxVectorThreads(team), controlPlane.getCatalog().getMaxVectorThreads(team));
-        return work.planner()
-                .apply(new ExecutionTarget(
-                        avoidsLeavingReplicas ? LeavingReplicas.hideReplicas(catalog, avoidedWorkers) : catalog,
-                        Math.min(maxThreadCount, work.maxThreadsPerWorker()),
-                        avoidedWorkers,
-                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
-                        workerIndex -> health.getPlannedNanos(workerIndex, nowMillis),
-                        allowsRemoteWriters,
-                        this::computeWorkFactor));
+        ExecutionTarget target = new ExecutionTarget(
+                avoidsLeavingReplicas ? LeavingReplicas.hideReplicas(catalog, avoidedWorkers) : catalog,
+                Math.min(maxThreadCount, work.maxThreadsPerWorker()),
+                avoidedWorkers,
+                workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
+                workerIndex -> health.getPlannedNanos(workerIndex, nowMillis),
+                allowsRemoteWriters,
+                this::computeWorkFactor);
+        return work.planner().apply(bypassesBacklog.getAsBoolean() ? target.ignoreBacklog() : target);
     }
 
     Demand getDemand(PlanConstraints constraints) {

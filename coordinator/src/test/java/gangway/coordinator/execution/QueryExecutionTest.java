@@ -50,6 +50,7 @@ final class QueryExecutionTest {
             AttemptRunner attempts = readField(execution, "attempts", AttemptRunner.class);
             Attempt attempt = new Attempt(
                     services,
+                    specification.request(),
                     GRANT,
                     createWritePlan(),
                     Catalog.INITIAL,
