@@ -29,6 +29,7 @@ public record Grant(
         long waitMillis,
         long shortQueueAgeMillis,
         int cpuRank) {
+    public static final int URGENT_CPU_RANK = 1;
 
     /** Returns each worker's part of this grant, in ascending worker order. */
     public List<WorkerGrant> splitByWorker() {

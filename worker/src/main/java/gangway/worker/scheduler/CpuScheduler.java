@@ -139,6 +139,7 @@ public final class CpuScheduler {
             }
             foreground.startCarriers(this, stalledCarriers.size() + 1, /* isBackground= */ false);
             carrier = assignNextThread(nowNanos);
+            fillAvailableCores(nowNanos);
         }
         LockSupport.unpark(carrier);
     }
@@ -186,11 +187,13 @@ public final class CpuScheduler {
             thread.account.runnableThreadCount--;
             thread.holdsCore = false;
             thread.account.team.runningCount--;
+            thread.account.team.urgentRunningCount -= thread.account.deadline.isUrgent() ? 1 : 0;
             if (thread.isResubmitted) {
                 thread.isResubmitted = false;
                 enqueueThread(thread, slice.endNanos());
             }
             carrier = assignNextThread(slice.endNanos());
+            fillAvailableCores(slice.endNanos());
         }
         if (!caller.equals(carrier)) {
             LockSupport.unpark(carrier);
@@ -202,6 +205,17 @@ public final class CpuScheduler {
         backlogNanos.addAndGet(thread.account.addQueuedThreads(1));
         runQueue.addThread(thread, thread.account.team, thread.account.deadline, nowNanos);
         slowdownMeter.addThread(nowNanos);
+    }
+
+    /** Several threads become eligible at once when an urgent query stops restricting them. */
+    private void fillAvailableCores(long nowNanos) {
+        while (countAvailableCores(/* isBackground= */ true) > 0) {
+            Carrier carrier = assignNextThread(nowNanos);
+            if (carrier == null) {
+                return;
+            }
+            LockSupport.unpark(carrier);
+        }
     }
 
     /** Returns the carrier that got a thread, which the caller wakes after it has released the lock. */
@@ -237,6 +251,7 @@ public final class CpuScheduler {
         backlogNanos.addAndGet(thread.account.addQueuedThreads(-1));
         thread.holdsCore = true;
         thread.account.team.runningCount++;
+        thread.account.team.urgentRunningCount += thread.account.deadline.isUrgent() ? 1 : 0;
         carrier.assignThread(thread);
         return carrier;
     }

@@ -1,5 +1,7 @@
 package gangway.worker.scheduler;
 
+import gangway.control.ticket.Grant;
+
 /**
  * The priority of a query among those of its team: the earliest deadline runs first. Not thread-safe.
  *
@@ -69,6 +71,14 @@ final class QueryDeadline {
 
     int getRank() {
         return isShort || hasInitialBudget ? 0 : rank;
+    }
+
+    boolean isUrgent() {
+        return rank == Grant.URGENT_CPU_RANK;
+    }
+
+    long getStartedAtNanos() {
+        return startedAtNanos;
     }
 
     long getSubmittedAtNanos() {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>If no short query waits for that team, it lends its turn to the team for which one has waited longest. It does
  *       so only for a few seconds. See journal/short-queries.md.
  * </ol>
+ *
+ * <p>While one team is alone and has just started an urgent query, its long queries of later ranks get a quarter of the cores, even if
+ * others are idle. Their allocations would otherwise cause collection pauses that double its latency. See journal/close-order.md.
  */
 final class RunQueue<T> {
     /** The part of its share that a light team may use on average. */
@@ -103,6 +106,9 @@ final class RunQueue<T> {
     /** Like the other overload, among the teams that run fewer than {@code threadLimit} threads. */
     @Nullable
     T pollLightThread(int threadLimit, boolean hasAvailableCore, long nowNanos) {
+        if (isRestrictedByUrgentQuery(nowNanos)) {
+            return null;
+        }
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
             if (isLight(team, hasAvailableCore, nowNanos)
@@ -116,6 +122,9 @@ final class RunQueue<T> {
 
     @Nullable
     T pollThread(long nowNanos) {
+        if (isRestrictedByUrgentQuery(nowNanos)) {
+            return null;
+        }
         TeamRunQueue<T> owner = null;
         double earliestFinishNanos = Double.POSITIVE_INFINITY;
         double minVirtualNanos = Double.POSITIVE_INFINITY;
@@ -144,6 +153,11 @@ final class RunQueue<T> {
         owner.lastTurnAtNanos = nowNanos;
         lastRegularTurnAtNanos = nowNanos;
         return removeNextThread(borrower != null ? borrower : owner, nowNanos);
+    }
+
+    private boolean isRestrictedByUrgentQuery(long nowNanos) {
+        return runnableTeams.size() == 1
+                && runnableTeams.getFirst().isRestrictedByUrgentQuery(Math.ceilDiv(coreCount, 4), nowNanos);
     }
 
     private T removeNextThread(TeamRunQueue<T> team, long nowNanos) {

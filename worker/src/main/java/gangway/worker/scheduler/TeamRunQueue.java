@@ -1,8 +1,11 @@
 package gangway.worker.scheduler;
 
+import gangway.control.ticket.Grant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** One team's runnable threads, by rank and earliest deadline, and the state by which a {@link RunQueue} orders the teams. */
 final class TeamRunQueue<T> {
@@ -10,6 +13,9 @@ final class TeamRunQueue<T> {
 
     /** After this much CPU time of short or ranked queries, the most overdue long one gets a slice, so that they cannot starve it. */
     private static final long MAX_SHORT_SERVICE_NANOS = 6_000_000;
+
+    /** An urgent query restricts the others for at most this long after its start, because it may be waiting for its client. */
+    private static final long MAX_RESTRICTION_NANOS = 250_000_000;
 
     private record Entry<T>(T thread, QueryDeadline query, int rank, long deadlineNanos) {}
 
@@ -27,6 +33,12 @@ final class TeamRunQueue<T> {
 
     long lastTurnAtNanos;
     int runningCount;
+
+    /** The part of {@link #runningCount} that belongs to urgent queries. */
+    int urgentRunningCount;
+
+    /** The unfinished long urgent queries that may still restrict the others. */
+    private final Set<QueryDeadline> urgentQueries = new HashSet<>();
 
     private final PriorityQueue<Entry<T>> entries = new PriorityQueue<>((left, right) -> left.rank() != right.rank()
             ? Integer.compare(left.rank(), right.rank())
@@ -89,7 +101,21 @@ final class TeamRunQueue<T> {
         return shortTicketQueuedAtNanos;
     }
 
+    /** Returns whether the next thread follows a recent urgent query in rank, and {@code threadLimit} such threads already run. */
+    boolean isRestrictedByUrgentQuery(int threadLimit, long nowNanos) {
+        if (urgentQueries.isEmpty()) {
+            return false;
+        }
+        urgentQueries.removeIf(query -> nowNanos - query.getStartedAtNanos() >= MAX_RESTRICTION_NANOS);
+        return !urgentQueries.isEmpty()
+                && entries.element().rank() > Grant.URGENT_CPU_RANK
+                && runningCount - urgentRunningCount >= threadLimit;
+    }
+
     void addThread(T thread, QueryDeadline query) {
+        if (query.isUrgent() && !query.isShort()) {
+            urgentQueries.add(query);
+        }
         entries.add(new Entry<>(thread, query, query.getRank(), query.getNanos()));
     }
 
@@ -118,6 +144,7 @@ final class TeamRunQueue<T> {
     void finishQuery(QueryDeadline query, long nowNanos) {
         committedNanos -= query.getCommittedNanos();
         query.resetDeadline(nowNanos);
+        urgentQueries.remove(query);
         for (Entry<T> entry : List.copyOf(entries)) {
             if (entry.query().equals(query)) {
                 entries.remove(entry);

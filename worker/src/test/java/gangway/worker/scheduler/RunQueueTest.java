@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import gangway.control.ticket.Grant;
 import org.junit.jupiter.api.Test;
 
 /** Simulates one core. */
@@ -161,6 +162,50 @@ class RunQueueTest {
 
         assertThat(runSlices(10 * SLICES_PER_SECOND)).containsOnly(lookups);
         assertThat(runSlices(1000).count(large)).isEqualTo(250);
+    }
+
+    @Test
+    void restrictsOtherLongQueriesUntilAnUrgentOneEnds() {
+        FakeThread urgent = startWaitingUrgentQuery();
+        FakeThread flood = new FakeThread(urgent.team, 600, /* rank= */ 3);
+        assertThat(queue.pollLightThread(/* hasAvailableCore= */ true, nowNanos))
+                .isNull();
+        assertThat(queue.pollThread(nowNanos)).isNull();
+
+        FakeThread lookup = new FakeThread(urgent.team, 1, /* rank= */ 3);
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(lookup);
+
+        urgent.team.finishQuery(urgent.query, nowNanos);
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(flood);
+    }
+
+    @Test
+    void restrictsOtherLongQueriesOnlyBrieflyAndLeavesThemACore() {
+        FakeThread urgent = startWaitingUrgentQuery();
+        FakeThread first = new FakeThread(urgent.team, 600, /* rank= */ 3);
+        urgent.team.urgentRunningCount = 1;
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(first);
+
+        urgent.team.urgentRunningCount = 0;
+        FakeThread second = new FakeThread(urgent.team, 600, /* rank= */ 3);
+        assertThat(queue.pollThread(nowNanos + 249_000_000)).isNull();
+        assertThat(queue.pollThread(nowNanos + 250_000_000)).isEqualTo(second);
+    }
+
+    @Test
+    void restrictsNothingWhileAnotherTeamIsRunnable() {
+        FakeThread flood = new FakeThread(startWaitingUrgentQuery().team, 5, /* rank= */ 3);
+        var _ = new FakeThread(createTeam(1), 600);
+
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(flood);
+    }
+
+    /** Returns the thread of an urgent query that is not runnable, in a team that runs one other thread. */
+    private FakeThread startWaitingUrgentQuery() {
+        FakeThread urgent = new FakeThread(createTeam(1), 20, Grant.URGENT_CPU_RANK);
+        assertThat(queue.pollThread(nowNanos)).isEqualTo(urgent);
+        urgent.team.runningCount = 1;
+        return urgent;
     }
 
     /** Returns the thread of the last team. */
