@@ -95,6 +95,67 @@ It was sent three times from 0.5 s after another user's 100 copies, in six flood
 **The goals of 3 and 2 are missed.** Commit b6bd0e4a has both options, and the commit that adds this section removes them. Neither threads nor the share of the CPU explain the 150 to 350 ms that the flood adds.
 Its collection pauses and the queues of the exchanges are the next suspects, and were not measured.
 
+## Second round: the saturation rule, and 320 threads
+
+The rule was built with a threshold of 16 reserved threads for each core. Two benchmarks (seeds 48271 and 69621) each ran three clusters of four workers on a 32-core machine. A cluster ran two closes to warm up, and then the rows,
+switched while running, in reverse order on the second cluster. The workers had 1,784 threads, and the managers lowered that capacity. Every answer was right. **The host was overloaded during the first cluster of the second benchmark**, whose times
+are in parentheses.
+
+| Threads | Time (s) | p99 (s) | Narrow p99 (% of the time) | Median team's p99 (s) |
+|---|---|---|---|---|
+| *First benchmark:* 256, without the rule | 7.8 / 7.4 / 7.5 | 4.65 / 4.36 / 4.43 | 39 / 33 / 39 | 3.1 / 2.9 / 3.1 |
+| 512 | 8.2 / 7.4 / 7.6 | 5.61 / 4.84 / 5.14 | 15 / 14 / 15 | 3.4 / 3.0 / 3.2 |
+| 512, and no first 2 ms among many teams | 8.5 / 7.1 / 7.4 | 5.50 / 4.78 / 5.01 | 16 / 16 / 18 | 3.2 / 2.9 / 3.0 |
+| That, and loans to long queries for 0.3 s | 6.8 / 7.6 / 7.2 | 4.46 / 4.99 / 4.73 | 36 / 29 / 31 | 2.3 / 2.6 / 2.3 |
+| 384, a threshold of 8, no first 2 ms | 10.6 / 7.4 / 7.2 | 6.54 / 4.88 / 4.84 | 23 / 21 / 18 | 3.3 / 2.9 / 3.0 |
+| 1,784, likewise | 6.9 / 7.6 / 7.2 | 4.65 / 5.10 / 4.90 | 14 / 14 / 15 | 2.8 / 3.2 / 2.8 |
+| *Second benchmark:* 256, without the rule | (10.7) / 7.5 / 8.0 | (6.71) / 4.52 / 4.96 | 35 / 39 / 43 | (4.0) / 3.2 / 3.4 |
+| 256, a threshold of 8 | (16.0) / 7.3 / 7.2 | (9.78) / 4.53 / 4.45 | 40 / 31 / 34 | (5.6) / 3.1 / 3.1 |
+| **320** | (10.6) / 7.5 / 7.2 | (6.84) / 4.75 / 4.56 | 29 / 27 / 25 | (4.3) / 3.2 / 3.2 |
+| 512 | (9.5) / 7.5 / 7.0 | (6.62) / 5.21 / 4.82 | 24 / 18 / 17 | (3.6) / 3.3 / 3.0 |
+| 512, a deadline of 4 times the size | (15.4) / 7.4 / 7.2 | (9.76) / 5.15 / 4.97 | 24 / 20 / 18 | (5.0) / 3.3 / 3.3 |
+| 512, of 25 times | (15.0) / 7.6 / 7.0 | (10.69) / 5.34 / 4.76 | 33 / 18 / 17 | (6.2) / 3.3 / 3.1 |
+| 512, loans to long queries for 0.6 s | (13.6) / 7.7 / 6.9 | (9.86) / 5.35 / 4.86 | 36 / 27 / 30 | (5.5) / 2.9 / 2.8 |
+
+The p99 is 59 to 63% of the time with 256 threads, 63 to 65% with 320, and 65 to 70% with 512 or more. No setting of the workers' order changed that, as the closed loop predicts. **The default is 320**, the fewest that meet the narrow goal. Its p99 in seconds is
+within the spread of 256, and a cost of up to 5% is not excluded. Workers with less than 640 MiB keep fewer. The second half of the prototype's rule, no first 2 ms, gained nothing and was not built.
+
+The rule as built exempts a team with fewer tickets than a worker has cores. Otherwise one other team's flood would leave a light team one thread on a worker with two cores. The rows above had no such exemption.
+
+### `fair` still misses its 8%
+
+The last two columns are means over the narrow queries between their p98 and p99.5, which use 1 to 7 ms of CPU time and arrive in the first second.
+
+| Option | Narrow p99 (% of the time) | Queued (ms) | After the grant (ms) |
+|---|---|---|---|
+| 256, without the rule | 10.2 / 10.4 / 10.0 | 500 to 590 | 110 to 160 |
+| That, and no deferred commits | 8.6 / 11.6 / 10.8 | 580 to 700 | 110 to 160 |
+| 512, no first 2 ms | 13.3 / 13.7 / 14.9 | 650 to 770 | 230 to 290 |
+| 512, and long tickets limited to a quarter of the team's limit while saturated | 13.8 / 12.6 / 13.8 | 340 to 650 | 420 to 630 |
+| That, and no deferred commits | 13.9 / 11.8 / 13.1 | 300 to 650 | 210 to 550 |
+| 512, a threshold of 4, short up to 60 ms, no loans to long queries | 21 / 22 / 22 | 1,100 to 1,230 | 240 to 320 |
+
+More room for short tickets only moves their wait from the queue to the workers. The short queries of the first second probably saturate the machine by themselves, so the remaining lever is their CPU time. `fair` was not timed with 320 threads, and is likely a point worse than with 256.
+
+### Where a colleague's report loses its time
+
+The workers logged each query's CPU time, its threads' waits for a core, and the collection pauses during it. The report was repeated from 0.3 s after the flood until 60 of the 100 had ended, 3 to 21 times in each of three floods. Cells are each flood's median over the idle time.
+
+| Option | `network_activity`, idle 44 to 59 ms | `underpriced_accounts`, idle 63 to 92 ms | Pauses on the worst worker (ms) |
+|---|---|---|---|
+| Before | 6.8 / 6.2 / 5.6 | 4.2 / 4.7 / 4.2 | 30 to 70 |
+| Urgent, a twenty-fifth for overdue queries, and new drivers every 250 µs | 7.6 / 5.1 / 6.2 | 4.3 / 4.6 / 4.5 | 25 to 66 |
+| That, and the flood restricted to one core | 3.6 / 3.6 / 3.3 | 2.9 / 3.1 / 3.0 | 2 to 23 |
+| **Planned as for an idle cluster** | 3.1 / 2.7 / 2.3 | 2.3 / 2.9 / 2.3 | 18 to 66 |
+| That, urgent, with the twenty-fifth and the new drivers | 3.1 / 3.3 / 3.5 | 2.7 / 2.6 / 2.2 | 33 to 66 |
+| **That, and the flood restricted to two cores** | 1.7 / 1.5 / 1.6 | 1.2 / 1.3 / 1.3 | 15 to 22 |
+
+The slowest single runs took 4.1 to 7.0 times the idle time with the new plan, and 2.8 to 5.4 times with the restriction too.
+
+**Half of the loss was the plan.** The report took three times its idle time even with the workers to itself, and the join used twice the CPU time on each of its workers: it had the [plan for a busy cluster](consolidated-plans.md), with few tasks on few workers. `BacklogBypass` now
+hides the backlog from the planner. The rest is the flood's collection pauses, and its competition for cores and memory. An urgent query now restricts the flood to a quarter of the cores for up to 250 ms, while no other team is busy. The twenty-fifth
+and the new drivers gained nothing by themselves and were not kept, so the restriction as built is not exactly the last row, and was not timed on the quiet machine.
+
 ## A full-width query under a longer flood
 
 These are the longest waits in seconds in the simulator's traces, with a flood of 600, 1,200 and 2,400 s. A starved query's would double each time.
@@ -108,4 +169,4 @@ These are the longest waits in seconds in the simulator's traces, with a flood o
 ## Wrong guesses
 
 - **Loans to the queries that block a queue are free.** Their second and third seconds gained narrow queries nothing at 256 threads, and cost the median team over a second.
-- **A colleague's report is short of threads or of CPU.** See above.
+- **A colleague's report is short of threads or of CPU**, or waits in the exchanges' queues. It was short of tasks.

@@ -40,6 +40,31 @@ for the 800 to 2,100 tickets that waited above 2 s. Month-end had scale 2 and 4,
 the JVMs compile, so that it predicts a slowness that soon ends. Month-end at scale 0.7 on 8 overloaded cores had the same error: 11%, and 5 to 7 times too long. Its workers used only a third of
 those cores, so the estimated work was not what the tickets waited for. A pace by the number of grants is the next thing to try.
 
+## Second round: a slow pace ends
+
+In a first close the cluster finishes 0 to 3 s of estimated work in each of its first four seconds, and 25 to 38 s from the eighth on. The managers' logs of nine closes on 8 busy cores were replayed offline against several formulas. Cells are the
+percentages of notices within a factor of 2, for waits above 2 s.
+
+| Formula | Two first full closes | Three warm ones | Two small first closes |
+|---|---|---|---|
+| The model over the team's pace | 15, 13 | 26, 33, 52 | 0, 0 |
+| The model alone | 56, 56 | 80, 79, 54 | 0, 0 |
+| The pace, but at most 0.7 times the model plus the team's busy time so far | 68, 61 | 81, 75, 62 | 30, 89 |
+| Its geometric mean with the position over the rate of grants | 54, 54 | 65, 58, 57 | 31, 84 |
+| 0.7 times the model plus 2 s | 75, 78 | 93, 85, 75 | 41, 100 |
+
+The last row wins only because shorter waits are not scored, and was not built. The forecaster now ignores a pace above 1 on saturated workers, and expects a slower one to last half as long as the saturation has. Without saturation, as behind sleeping
+queries, the pace counts in full. On the 32-core machine:
+
+| Close | Notice | First read | All reads with over 1 s left |
+|---|---|---|---|
+| First, before | 0 / 0 / 4, and 16 to 23 times too long | Not run | Not run |
+| **First, now** | 63 / 83 / 66, with a median ratio of 1.0 to 1.2 | 71 / 65 / 14 | 39 / 43 / 7, about 2 to 3 times too long |
+| **Warm, now**, with 256 threads | 59, 65 / 47, 82 / 72, 51 | 74 / 69 / 93 | 68 / 70 / 73 |
+
+**The goal of 80% is still missed**, and warm closes gained nothing; their reads may have lost some points against the first table, which had another seed. Their long waits are forecast too short, by a median of 0.5 to 0.7, and their waits of 1 to 2 s too long. A persistence of 2 instead of 0.5 would have given the notices
+57 to 95%, but lengthens the forecasts that are already too long. What decides is probably whether a team gets loans, which the model lacks.
+
 ## Wrong guesses
 
 - **An interval without a grant at its end has no information.** Dropping it lost the lookups that had ended inside it, and run times were forecast 50 times too long.

@@ -86,6 +86,18 @@ final class ForecastTest {
     }
 
     @Test
+    void expectsASlowPaceOfSaturatedWorkersToEnd() {
+        coordinator.createTeam("finance", ControlFixture.createLimit(16));
+        List<Long> ticketIds = submitTickets("finance", "ana", 116, SECOND_NANOS / 100);
+        cluster.advanceTime(2_000);
+
+        assertThat(readForecast(ticketIds.getLast()).waitMillis()).isBetween(1_500L, 3_500L);
+
+        cluster.advanceTime(58_000);
+        assertThat(readForecast(ticketIds.getLast()).waitMillis()).isGreaterThan(30_000);
+    }
+
+    @Test
     void keepsTheRunTimeOfAQueryBehindAnIdleGrant() {
         createTeam("finance", 1, QueueOrder.FIFO);
         submitTicket("finance", "ana", 0);

@@ -1,5 +1,7 @@
 package gangway.worker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import gangway.node.NodeCommand;
 import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
@@ -21,8 +23,12 @@ public final class WorkerMain extends NodeCommand {
     /** The JDK's carriers beyond one for each core, for spilling and other short tasks. */
     private static final int SPARE_CARRIER_COUNT = 2;
 
-    @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve.")
-    private int threadCapacity = 256;
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            showDefaultValue = Visibility.NEVER,
+            description = "Threads that grants may reserve. Default: one per 2 MiB of --memory, from 256 to 320.")
+    private @Nullable Integer threadCapacity;
 
     @Option(
             names = "--cores",
@@ -72,7 +78,7 @@ public final class WorkerMain extends NodeCommand {
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
         WorkerOptions options = new WorkerOptions(
-                threadCapacity,
+                requireNonNullElse(threadCapacity, WorkerOptions.computeDefaultThreadCapacity(memoryBytes)),
                 coreCount,
                 memoryBytes,
                 writesAuditLog,

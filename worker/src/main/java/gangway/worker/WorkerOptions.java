@@ -25,6 +25,14 @@ public record WorkerOptions(
         long resultCacheBytes) {
     private static final Pattern RACK_PATTERN = Pattern.compile("[A-Za-z0-9._/-]{1,63}");
 
+    private static final int MIN_DEFAULT_THREAD_CAPACITY = 256;
+
+    /** More threads shorten the waits of short queries further, but raise a close's p99. See journal/close-order.md. */
+    private static final int MAX_DEFAULT_THREAD_CAPACITY = 320;
+
+    /** One driver per thread then stays within the quarter of the default heap up to which {@code DriverLimit} restricts nothing. */
+    private static final long MEMORY_BYTES_PER_THREAD = 2 << 20;
+
     public WorkerOptions {
         if (threadCapacity < 1 || coreCount < 1 || memoryBytes < 1) {
             throw new StartupException("--threads, --cores and --memory must be positive, got %s, %s and %s"
@@ -35,5 +43,10 @@ public record WorkerOptions(
                     "--rack must have 1 to 63 ASCII letters, digits or the characters . _ / -, got \"%s\""
                             .formatted(rack));
         }
+    }
+
+    static int computeDefaultThreadCapacity(long memoryBytes) {
+        return Math.clamp(
+                memoryBytes / MEMORY_BYTES_PER_THREAD, MIN_DEFAULT_THREAD_CAPACITY, MAX_DEFAULT_THREAD_CAPACITY);
     }
 }

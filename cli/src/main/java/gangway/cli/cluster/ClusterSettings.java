@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of {@code gangway cluster start}.
  *
+ * @param workerThreads each worker's thread capacity, or null to derive it from the worker's memory
  * @param workerMemoryBytes each worker's memory for queries, or null to derive it from the machine's memory
  * @param pinWorkers whether each worker has its own cores, as {@link CoreAssignment} divides them
  * @param rackCount the number of racks to which the workers are assigned in turn, or null if they name none
@@ -17,12 +18,12 @@ public record ClusterSettings(
         int coordinatorCount,
         int workerCount,
         int basePort,
-        int workerThreads,
+        @Nullable Integer workerThreads,
         @Nullable Long workerMemoryBytes,
         boolean audit,
         @JsonSetter(nulls = Nulls.AS_EMPTY) boolean pinWorkers,
         @Nullable Integer rackCount) {
-    public static final ClusterSettings DEFAULT = new ClusterSettings(3, 2, 4, 5430, 256, null, false, false, null);
+    public static final ClusterSettings DEFAULT = new ClusterSettings(3, 2, 4, 5430, null, null, false, false, null);
 
     private static final int MAX_PORT = 65_535;
 
@@ -35,7 +36,9 @@ public record ClusterSettings(
         requirePositive("--coordinators", coordinatorCount);
         requirePositive("--workers", workerCount);
         requirePositive("--base-port", basePort);
-        requirePositive("--worker-threads", workerThreads);
+        if (workerThreads != null) {
+            requirePositive("--worker-threads", workerThreads);
+        }
         if (workerMemoryBytes != null) {
             requirePositive("--worker-memory", workerMemoryBytes);
         }

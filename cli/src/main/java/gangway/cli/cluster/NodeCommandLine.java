@@ -151,7 +151,9 @@ final class NodeCommandLine {
         }
         if (node.role() == NodeRole.WORKER) {
             ClusterSettings settings = cluster.settings();
-            addWords("--threads", settings.workerThreads());
+            if (settings.workerThreads() != null) {
+                addWords("--threads", settings.workerThreads());
+            }
             addWords(
                     "--cores",
                     pinnedCores.isEmpty() ? NodeResources.computeDriverCount(settings, machine) : pinnedCores.size());

@@ -31,7 +31,7 @@ final class StartOptions {
     @Option(
             names = "--worker-threads",
             paramLabel = "COUNT",
-            description = "Each worker's thread capacity. Default: 256.")
+            description = "Each worker's thread capacity. Default: one per 2 MiB of its memory, from 256 to 320.")
     @Nullable
     Integer workerThreads;
 
@@ -97,7 +97,7 @@ final class StartOptions {
                 requireNonNullElse(coordinatorCount, base.coordinatorCount()),
                 requireNonNullElse(workerCount, base.workerCount()),
                 requireNonNullElse(basePort, base.basePort()),
-                requireNonNullElse(workerThreads, base.workerThreads()),
+                workerThreads == null ? base.workerThreads() : workerThreads,
                 workerMemoryBytes == null ? base.workerMemoryBytes() : workerMemoryBytes,
                 requireNonNullElse(audit, base.audit()),
                 requireNonNullElse(pinWorkers, base.pinWorkers()),

@@ -8,6 +8,7 @@ import com.google.common.math.IntMath;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.protocol.Admission;
 import gangway.control.ticket.Demand;
+import gangway.control.ticket.Grant;
 import gangway.control.ticket.Priority;
 import gangway.plan.ResourceVector;
 import java.util.Comparator;
@@ -136,13 +137,13 @@ public final class AdmissionRequest {
         }
     }
 
-    /** Returns the {@link gangway.control.ticket.Grant#cpuRank} of a request that holds a grant. */
+    /** Returns the {@link Grant#cpuRank} of a request that holds a grant. */
     public int computeCpuRank() {
         if (team.fairQueue == null) {
             return 0;
         }
         return switch (priority) {
-            case URGENT -> 1;
+            case URGENT -> Grant.URGENT_CPU_RANK;
             case NORMAL -> isExpress || team.fairQueue.isLight(this) ? 2 : 3;
             case BATCH -> 4;
         };
@@ -201,12 +202,18 @@ public final class AdmissionRequest {
         blockingWorker = -1;
     }
 
-    /** Lowers the vector to an equal share of the team's limit, since further threads would only make its other tickets wait. */
-    void sizeVector() {
+    /**
+     * Lowers the vector to an equal share of the team's limit, since further threads would only make its other tickets wait. On
+     * saturated workers it becomes the minimal one, unless the team has so few tickets that it may be served first.
+     */
+    void sizeVector(CapacityLedger ledger) {
         if (!isSized && demand != null) {
             isSized = true;
             int shareThreads = Math.ceilDiv(team.getThreadLimit(), team.getTicketCount());
             setVector(demand.vector().limitThreads(IntMath.saturatedMultiply(demand.minThreadCount(), shareThreads)));
+            if (ledger.isSaturated() && ledger.fillsCores(team.getTicketCount())) {
+                var _ = tryMinimizeVector();
+            }
         }
     }
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Only a team's head is a candidate, and a head that waits for its own team's limit blocks no other team.
+ *   <li>While the workers are saturated, a small ticket of a busy team gets its minimal vector.
  *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight.
  *   <li>The first candidate that does not fit the workers' capacity gets the <em>earmark</em>. It holds nothing, but
  *       the others are admitted only where they leave room for it.
@@ -381,7 +382,7 @@ public final class AdmissionScheduler {
             if (team.fairQueue != null) {
                 team.fairQueue.pinHead(head);
             }
-            head.sizeVector();
+            head.sizeVector(ledger);
             if (team.fitsLimit(head) || team.allowsOvertaking()) {
                 team.updateShare(head);
                 AdmissionRequest preferred =

@@ -18,7 +18,7 @@ final class Backfill {
                 ? Iterables.limit(head.team.requestsByCost, MAX_SKIPPED_COUNT)
                 : fairQueue.listShortCandidates();
         for (AdmissionRequest request : candidates) {
-            request.sizeVector();
+            request.sizeVector(ledger);
             if (!request.equals(head)
                     && ledger.fitsCapacity(request)
                     && head.team.fitsLimit(request)

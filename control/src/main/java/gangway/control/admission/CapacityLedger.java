@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class CapacityLedger {
     private static final double PREFERRED_SHORT_FRACTION = 0.5;
 
+    /** With this many reserved threads for each core, a further thread only waits. See journal/close-order.md. */
+    private static final int SATURATING_THREADS_PER_CORE = 16;
+
+    private final ThreadCounts coreCounts = new ThreadCounts();
     private final ThreadCounts capacities = new ThreadCounts();
     /** Reserved threads minus capacity, so a worker with free threads has a negative count. */
     private final ThreadCounts excessThreads = new ThreadCounts();
@@ -44,6 +48,20 @@ public final class CapacityLedger {
         int previousFloorSize = floor.getSize(workerIndex);
         floor.updateSize(workerIndex, threadCapacity, teamCount);
         excessThreadsWithEarmark.add(workerIndex, floor.getSize(workerIndex) - previousFloorSize - addedThreads);
+    }
+
+    /** Sets the cores of a worker that has a capacity. A ledger without any is never saturated. */
+    public void setCoreCount(int workerIndex, int coreCount) {
+        coreCounts.add(workerIndex, coreCount - coreCounts.get(workerIndex));
+    }
+
+    boolean isSaturated() {
+        return coreCounts.getTotal() > 0 && reservedThreadCount >= SATURATING_THREADS_PER_CORE * coreCounts.getTotal();
+    }
+
+    /** Returns whether {@code threadCount} threads on each worker fill the cores of the mean one. */
+    boolean fillsCores(int threadCount) {
+        return (long) threadCount * fences.length >= coreCounts.getTotal();
     }
 
     void setTeamCount(int newTeamCount) {

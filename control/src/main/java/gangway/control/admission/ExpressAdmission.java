@@ -38,7 +38,7 @@ final class ExpressAdmission {
                 || !(request.priority == Priority.URGENT || queue.isLight(request))) {
             return false;
         }
-        request.sizeVector();
+        request.sizeVector(ledger);
         if (!ledger.fitsCapacity(request)) {
             return false;
         }

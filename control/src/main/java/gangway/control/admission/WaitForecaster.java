@@ -28,6 +28,12 @@ public final class WaitForecaster {
      */
     private static final double MAX_RUN_TIME_FACTOR = 2;
 
+    /**
+     * On saturated workers, a pace below the model's is expected to persist for this part of the saturation's duration so far. Early
+     * in a burst the JVMs compile and no long query has ended, so the pace understates the later one by an order of magnitude.
+     */
+    private static final double SLOW_PACE_PERSISTENCE = 0.5;
+
     private static final double NANOS_PER_MILLI = 1e6;
 
     /** A longer interval between two calls of {@link #onTick} is a pause of this manager, and says nothing about the teams. */
@@ -37,10 +43,14 @@ public final class WaitForecaster {
     private Map<TeamQueue, FluidModel.Backlog> backlogsByTeam = Map.of();
     private long lastTickAtMillis;
 
+    /** For how long the workers have been saturated, or 0 if they are not. */
+    private long saturatedMillis;
+
     /** Observes the teams. {@code coreCount} is the sum over the live workers. */
     public void onTick(AdmissionScheduler scheduler, int coreCount, long nowMillis) {
         long intervalMillis = Math.clamp(nowMillis - lastTickAtMillis, 0, MAX_INTERVAL_MILLIS);
         lastTickAtMillis = nowMillis;
+        saturatedMillis = scheduler.getLedger().isSaturated() ? saturatedMillis + intervalMillis : 0;
         backlogsByTeam = new HashMap<>();
         for (TeamQueue team : scheduler.listTeams()) {
             long workNanos = team.grantedWorkNanos + (team.definition.isPaused() ? 0 : team.queuedWorkNanos);
@@ -114,13 +124,25 @@ public final class WaitForecaster {
                 computeModeledMillis(team, workNanos, request.totalThreads),
                 computeModeledMillis(team, sharedNanos, countThreads(team, request)));
         double runMillis = Math.min(
-                modeledMillis / computeSpeed(team),
+                applyPace(team, modeledMillis),
                 MAX_RUN_TIME_FACTOR * Math.max(modeledMillis, team.pace.getGrantMillis()));
         return Math.min(Math.round(runMillis), team.definition.settings().maxRunTimeMillis());
     }
 
     private double computeMillis(TeamQueue team, double workNanos, long threadCount) {
-        return computeModeledMillis(team, workNanos, threadCount) / computeSpeed(team);
+        return applyPace(team, computeModeledMillis(team, workNanos, threadCount));
+    }
+
+    private double applyPace(TeamQueue team, double modeledMillis) {
+        double speed = computeSpeed(team);
+        if (saturatedMillis == 0) {
+            return modeledMillis / speed;
+        }
+        // A team is ahead of the model only while it has loans or runs its smaller queries first, and its queue pays
+        // for both later.
+        speed = Math.min(speed, 1);
+        return Math.min(
+                modeledMillis / speed, modeledMillis + (1 - speed) * SLOW_PACE_PERSISTENCE * (double) saturatedMillis);
     }
 
     private double computeModeledMillis(TeamQueue team, double workNanos, long threadCount) {

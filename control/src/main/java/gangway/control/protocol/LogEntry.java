@@ -30,7 +30,7 @@ public record LogEntry(
     public static final int CURRENT_FORMAT_VERSION = 3;
 
     /** The admission policy of the releases with cluster versions. The decisions of earlier policies are replayed from the log. */
-    public static final int CURRENT_POLICY_VERSION = 2;
+    public static final int CURRENT_POLICY_VERSION = 3;
 
     /** An entry is applied by the rules of its own version. From this one on, the cluster version selects the rules. */
     public static final int CURRENT_RULE_VERSION = 5;
