@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class BacklogBypassTest {
-    private static final Catalog CATALOG = Catalog.INITIAL.applyChanges(List.of(
-            new CatalogChange.CreateTeam("finance", new TeamOptions(null, null, null, null, QueueOrder.FAIR, null))));
+    private static final Catalog CATALOG = Catalog.INITIAL.applyChanges(List.of(new CatalogChange.CreateTeam(
+            "finance", new TeamOptions(null, null, null, null, QueueOrder.FAIR, null), /* ifNotExists= */ false)));
 
     @Test
     void expectsAColleagueOrAHigherPriorityToPassAFlood() {
