@@ -158,6 +158,37 @@ class BandJoinTest {
                 .hasSize(298);
     }
 
+    /** The first conjunct fails for pairs that only the wide band accepts, so the join must search by the narrow one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void testsOnlyThePairsInTheNarrowerBand(boolean isNarrowBandFirst) {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode numbers = host.addTable(
+                List.of(DataType.BIGINT, DataType.BIGINT), TestRows.createRows(100, index -> List.of(index, index)));
+        Expression difference =
+                resolveOperator("-", new ColumnReference(0, DataType.BIGINT), new ColumnReference(2, DataType.BIGINT));
+        Expression otherDifference =
+                resolveOperator("-", new ColumnReference(1, DataType.BIGINT), new ColumnReference(3, DataType.BIGINT));
+        Expression quotient =
+                resolveOperator("/", createInteger(1), resolveOperator("-", difference, createInteger(50)));
+        Expression narrowBand = resolveOperator("<=", resolveFunction("abs", List.of(difference)), createInteger(1));
+        Expression wideBand =
+                resolveOperator("<=", resolveFunction("abs", List.of(otherDifference)), createInteger(60));
+        Expression residual = new Expression.And(List.of(
+                resolveOperator("=", quotient, createInteger(0)),
+                isNarrowBandFirst ? narrowBand : wideBand,
+                isNarrowBandFirst ? wideBand : narrowBand));
+
+        assertThat(host.runPlan(new PlanNode.Join(
+                        JoinType.INNER,
+                        numbers,
+                        numbers,
+                        List.of(),
+                        ConstantFolder.foldConstants(residual, List.of(), () -> SessionValues.DEFAULT),
+                        List.of(0, 2))))
+                .hasSize(298);
+    }
+
     private static PlanNode addTable(TestHost host, Random random, DataType type, int rowCount, boolean hasExtremes) {
         return host.addTable(
                 List.of(DataType.INTEGER, type),

@@ -2,18 +2,11 @@ package gangway.engine.join;
 
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
-import gangway.columnar.LongVector;
-import gangway.columnar.Vector;
-import gangway.engine.sort.KeyImages;
 import gangway.engine.sort.RadixSorter;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Selections;
-import gangway.plan.node.JoinInequality;
 import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the build rows of one key that can satisfy two inequalities of the residual, such as the periods that contain a
@@ -26,51 +19,6 @@ final class RangeIndex {
 
     /** With fewer rows per key, testing all of them costs less than the index. */
     private static final int MIN_ROWS_PER_KEY = 32;
-
-    /**
-     * A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's.
-     *
-     * @param linearBound if not null, its bound takes the place of the probe value
-     */
-    private record Inequality(
-            int probeColumn,
-            int buildColumn,
-            long inversion,
-            boolean acceptsNull,
-            boolean acceptsNullProbe,
-            @Nullable LinearBound linearBound) {
-        static List<Inequality> fromLayout(TableLayout layout) {
-            List<Inequality> inequalities = new ArrayList<>();
-            for (JoinInequality source : layout.inequalities()) {
-                inequalities.add(new Inequality(
-                        JoinLayout.getProbeColumn(source),
-                        layout.getBuildColumn(source),
-                        source.isUpperBound() ? 0 : -1,
-                        source.acceptsNull(),
-                        false,
-                        null));
-            }
-            for (LinearBound bound : layout.linearBounds()) {
-                inequalities.add(new Inequality(
-                        bound.probeColumn(), bound.buildColumn(), bound.isLowerBound() ? 0 : -1, false, false, bound));
-            }
-            for (JoinInequality exchanged : layout.openProbeBounds()) {
-                JoinInequality source = new JoinInequality(
-                        /* probe= */ exchanged.build(),
-                        exchanged.operator().swapOperands(),
-                        /* build= */ exchanged.probe(),
-                        false);
-                inequalities.add(new Inequality(
-                        JoinLayout.getProbeColumn(source),
-                        layout.getBuildColumn(source),
-                        source.isUpperBound() ? 0 : -1,
-                        false,
-                        true,
-                        null));
-            }
-            return inequalities;
-        }
-    }
 
     private final Inequality first;
     private final Inequality second;
@@ -88,7 +36,7 @@ final class RangeIndex {
 
     RangeIndex(TableLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         int rowCount = keyOffsets[keyOffsets.length - 1];
-        List<Inequality> inequalities = choosePair(Inequality.fromLayout(layout));
+        List<Inequality> inequalities = new BandChooser(payload, keyOffsets).choosePair(Inequality.fromLayout(layout));
         first = inequalities.getFirst();
         second = inequalities.getLast();
         positions = Columns.createRange(0, rowCount);
@@ -108,23 +56,6 @@ final class RangeIndex {
                     secondMaxima[level],
                     node -> Math.max(children[2 * node], children[Math.min(2 * node + 1, children.length - 1)]));
         }
-    }
-
-    /** Opposite bounds of one column exclude more than other comparisons, such as that of two ids in a self join. */
-    private static List<Inequality> choosePair(List<Inequality> inequalities) {
-        List<Inequality> bestPair = inequalities.subList(0, Math.min(2, inequalities.size()));
-        int bestScore = 0;
-        for (Inequality lower : inequalities) {
-            for (Inequality upper : inequalities) {
-                int score = (lower.buildColumn == upper.buildColumn ? 2 : 0)
-                        + (lower.probeColumn == upper.probeColumn ? 1 : 0);
-                if (lower.inversion == 0 && upper.inversion != 0 && score > bestScore) {
-                    bestPair = List.of(upper, lower);
-                    bestScore = score;
-                }
-            }
-        }
-        return bestPair;
     }
 
     /**
@@ -170,8 +101,8 @@ final class RangeIndex {
 
         @Override
         public void loadBatch(Batch probe) {
-            computeProbeImages(first, probe, firstBounds);
-            computeProbeImages(second, probe, secondBounds);
+            first.computeProbeImages(probe.getColumn(first.probeColumn()), probe.rowCount(), firstBounds);
+            second.computeProbeImages(probe.getColumn(second.probeColumn()), probe.rowCount(), secondBounds);
         }
 
         @Override
@@ -214,38 +145,10 @@ final class RangeIndex {
         for (int start = 0; start < positions.length; start += Batch.MAX_ROW_COUNT) {
             int count = Math.min(Batch.MAX_ROW_COUNT, positions.length - start);
             reader.loadRows(Arrays.copyOfRange(positions, start, start + count), count);
-            Vector column = reader.getColumn(inequality.buildColumn);
-            computeImages(inequality, column, count, Long.MAX_VALUE, inequality.acceptsNull, batchImages);
-            if (inequality.linearBound != null) {
-                inequality.linearBound.acceptUnboundedValues(column, count, batchImages);
-            }
+            inequality.computeBuildImages(reader.getColumn(inequality.buildColumn()), count, batchImages);
             System.arraycopy(batchImages, 0, images, start, count);
             checkpoint.run();
         }
         return images;
-    }
-
-    private static void computeProbeImages(Inequality inequality, Batch probe, long[] images) {
-        Vector column = probe.getColumn(inequality.probeColumn);
-        if (inequality.linearBound != null) {
-            inequality.linearBound.computeImages(column, probe.rowCount(), images);
-            column = new LongVector(images, column.nulls());
-        }
-        computeImages(inequality, column, probe.rowCount(), Long.MIN_VALUE, inequality.acceptsNullProbe, images);
-    }
-
-    /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite unless {@code acceptsNull}. */
-    private static void computeImages(
-            Inequality inequality, Vector column, int count, long wildcard, boolean acceptsNull, long[] images) {
-        if (!KeyImages.hasImages(column)) {
-            Arrays.fill(images, 0, count, wildcard);
-        } else {
-            KeyImages.computeImages(column, Selections.getIdentity(), 0, count, 0, inequality.inversion, images);
-        }
-        boolean[] nulls = column.nulls();
-        long nullImage = acceptsNull ? wildcard : ~wildcard;
-        for (int rowIndex = 0; nulls != null && rowIndex < count; rowIndex++) {
-            images[rowIndex] = nulls[rowIndex] ? nullImage : images[rowIndex];
-        }
     }
 }

@@ -19,13 +19,7 @@ final class LikeFunctions {
     private LikeFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.defineUnboxedLong(LIKE + " bool", row -> {
-                    Utf8Slice text = row.getUtf8(0);
-                    return row.getCompiled(row.getText(1), LikePattern::new)
-                                    .matches(text.getBytes(), text.getStart(), text.getEnd())
-                            ? 1
-                            : 0;
-                })
+        library.defineUnboxedLong(LIKE + " bool", row -> matchRow(row) ? 1 : 0)
                 .setKernel((call, context, boxed) ->
                         FunctionLibrary.findConstant(call, 1) instanceof String pattern && !pattern.endsWith("\\")
                                 ? TextKernels.createLike(new LikePattern(pattern), new Row(call.arguments(), context))
@@ -42,6 +36,31 @@ final class LikeFunctions {
         defineVariants(library, "~~*", matchLowerCase);
         library.define(
                 "like_escape(text,text) text", row -> LikePattern.normalizeEscapes(row.getText(0), row.getText(1)));
+    }
+
+    /** A join's pattern changes with each row, and is mostly one literal with percent signs at its ends. That needs no compilation. */
+    private static boolean matchRow(Row row) {
+        Utf8Slice text = row.getUtf8(0);
+        Utf8Slice pattern = row.getUtf8(1);
+        byte[] bytes = pattern.getBytes();
+        boolean hasOpenStart = pattern.getByteCount() > 0 && bytes[pattern.getStart()] == '%';
+        int start = pattern.getStart() + (hasOpenStart ? 1 : 0);
+        boolean hasOpenEnd = pattern.getEnd() > start && bytes[pattern.getEnd() - 1] == '%';
+        int end = pattern.getEnd() - (hasOpenEnd ? 1 : 0);
+        for (int offset = start; offset < end; offset++) {
+            if (bytes[offset] == '%' || bytes[offset] == '_' || bytes[offset] == '\\') {
+                return row.getCompiled(row.getText(1), LikePattern::new)
+                        .matches(text.getBytes(), text.getStart(), text.getEnd());
+            }
+        }
+        Utf8Slice literal = pattern.setRange(start, end);
+        int extraCount = text.getByteCount() - literal.getByteCount();
+        if (hasOpenStart && hasOpenEnd) {
+            return text.findText(literal, text.getStart()) >= 0;
+        }
+        return extraCount >= 0
+                && (hasOpenStart || hasOpenEnd || extraCount == 0)
+                && text.hasTextAt(literal, text.getStart() + (hasOpenStart ? extraCount : 0));
     }
 
     /** Defines the negation of a match operator, and its overloads for {@code character(n)}, which see the padding. */
