@@ -47,9 +47,9 @@ final class AdministrationClients {
                     "replicated_entries SET DISTRIBUTED REPLICATED"),
             List.of(
                     "keyed_entries SET DISTRIBUTED BY (batch_id)",
-                    "claims SET DISTRIBUTED REPLICATED",
+                    "claimed_slots SET DISTRIBUTED REPLICATED",
                     "keyed_entries SET DISTRIBUTED BY (row_index), SET (shards = 5)",
-                    "claims SET DISTRIBUTED BY (slot)"),
+                    "claimed_slots SET DISTRIBUTED BY (slot)"),
             List.of(
                     "charges SET (shards = 7)",
                     "shipments SET (shards = 7)",
