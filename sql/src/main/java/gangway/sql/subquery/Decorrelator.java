@@ -3,7 +3,6 @@ package gangway.sql.subquery;
 import static gangway.sql.algebra.QueryNodes.concatenate;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -42,7 +41,6 @@ import gangway.sql.algebra.QueryNode.Window;
 import gangway.sql.algebra.QueryNode.WorkTable;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.algebra.RankFilters;
-import gangway.sql.algebra.Repeatability;
 import gangway.sql.verification.CallPlacements;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -93,34 +91,21 @@ final class Decorrelator {
     private final ColumnAllocator allocator;
     private final DependentJoins joins;
 
-    private final BitSet outerIds;
-    private final List<ColumnReference> outerColumns;
+    private final Correlation correlation;
+    private final InputRestrictor restrictor;
     private final Map<Integer, Integer> rewrittenSharedIds = new HashMap<>();
     private final Map<Integer, QueryNode> sharedByPlaceholderId = new HashMap<>();
-    private QueryNode outer;
 
     Decorrelator(ColumnAllocator allocator, QueryNode outer, QueryNode query) {
-        BitSet ids = QueryNodes.getFreeIds(query);
-        ids.and(QueryNodes.getOutputIds(outer));
         this.allocator = allocator;
-        this.joins = new DependentJoins(allocator);
-        List<ColumnReference> usedColumns = QueryNodes.getOutputColumns(outer).stream()
-                .filter(column -> ids.get(column.index()))
-                .toList();
-        // The query can tell equal values such as '1 month' and '30 days' apart, so a domain must keep both.
-        List<Definition<Expression>> texts = usedColumns.stream()
-                .filter(column -> Repeatability.hasDistinguishableEquals(column.type()))
-                .map(column -> allocator.defineColumn(FunctionRegistry.resolveFunction("output_text", List.of(column))))
-                .toList();
-        texts.forEach(text -> ids.set(text.column().index()));
-        this.outer = QueryNodes.addColumns(outer, texts);
-        this.outerIds = ids;
-        this.outerColumns = concatenate(usedColumns, Definition.getColumns(texts));
+        joins = new DependentJoins(allocator);
+        correlation = new Correlation(allocator, outer, query);
+        restrictor = new InputRestrictor(allocator, correlation);
     }
 
     /** Returns the outer query to join with. Call it after rewriting, which may have made it shared. */
     QueryNode getOuter() {
-        return outer;
+        return correlation.getOuter();
     }
 
     Result rewriteQuery(QueryNode query) {
@@ -140,7 +125,7 @@ final class Decorrelator {
      */
     private QueryNode decorrelateSharedQueries(QueryNode original) {
         QueryNode node = QueryNodes.mapNode(original, this::decorrelateSharedQueries, UnaryOperator.identity());
-        if (!(node instanceof Shared(int id, QueryNode query)) || !isCorrelated(query)) {
+        if (!(node instanceof Shared(int id, QueryNode query)) || !correlation.isCorrelated(query)) {
             return node;
         }
         Result bound = bindOuterColumns(rewriteNode(query));
@@ -167,7 +152,7 @@ final class Decorrelator {
     }
 
     private Result rewriteNode(QueryNode node) {
-        if (!isCorrelated(node)) {
+        if (!correlation.isCorrelated(node)) {
             return new Result(node, List.of(), Map.of());
         }
         rejectVolatile(node);
@@ -224,7 +209,7 @@ final class Decorrelator {
     private Result rewriteLimit(Sort sort) {
         // Computing the results after the limit leaves a search that needs no domain, such as an as-of lookup.
         if (sort.input() instanceof Extend extend
-                && usesOuter(extend)
+                && correlation.usesOuter(extend)
                 && QueryNodes.isDeterministic(extend)
                 && !QueryNodes.getUsedIds(sort)
                         .intersects(QueryNodes.getColumnIds(QueryNodes.getDefinedColumns(extend)))) {
@@ -270,7 +255,7 @@ final class Decorrelator {
         }
         boolean checksOneRow = source instanceof Sort sort
                 && Objects.equals(findConstantLimit(sort), 1)
-                && !usesOuter(aggregate)
+                && !correlation.usesOuter(aggregate)
                 && calls.stream()
                         .allMatch(call -> call.equals(AggregateComputation.ofCount())
                                 || (call.function() == AggregateFunction.ANY_VALUE
@@ -305,17 +290,17 @@ final class Decorrelator {
         List<Expression> partitionBy = new ArrayList<>();
         List<Comparison> bounds = new ArrayList<>();
         for (Expression predicate : input.predicates()) {
-            Comparison key = findKeyComparison(predicate);
-            Comparison bound = orientComparison(predicate);
+            Comparison key = correlation.findKeyComparison(predicate);
+            Comparison bound = correlation.orientComparison(predicate);
             if (key != null) {
                 partitionBy.add(key.left());
             } else if (bound != null && bound.operator().isInequality()) {
                 bounds.add(bound);
-            } else if (!usesOnlyOuter(predicate)) {
+            } else if (!correlation.usesOnlyOuter(predicate)) {
                 return null;
             }
         }
-        return bounds.size() == 1 && input.bindings().isEmpty() && !usesOuter(node)
+        return bounds.size() == 1 && input.bindings().isEmpty() && !correlation.usesOuter(node)
                 ? new AsOfLookup(input, bounds.getFirst(), partitionBy)
                 : null;
     }
@@ -327,7 +312,7 @@ final class Decorrelator {
                 value -> addedKeys.computeIfAbsent(value, _ -> allocator.createColumn(value.type()));
         List<Expression> predicates = new ArrayList<>();
         for (Expression predicate : input.predicates()) {
-            Comparison key = findKeyComparison(predicate);
+            Comparison key = correlation.findKeyComparison(predicate);
             predicates.add(
                     key == null
                             ? predicate
@@ -345,7 +330,7 @@ final class Decorrelator {
         Result input = partitionInput(window, rewrittenInput);
         List<Expression> partitionBy = new ArrayList<>(window.partitionBy());
         for (Expression predicate : input.predicates()) {
-            Comparison key = findKeyComparison(predicate);
+            Comparison key = correlation.findKeyComparison(predicate);
             if (key != null) {
                 partitionBy.add(key.left());
             }
@@ -356,30 +341,9 @@ final class Decorrelator {
     /** Rewrites the input of {@code node} so that its predicates select one whole partition, or nothing. */
     private Result partitionInput(QueryNode.Unary node, Result input) {
         boolean selectsPartition = input.predicates().stream()
-                .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
+                .allMatch(predicate ->
+                        correlation.usesOnlyOuter(predicate) || correlation.findKeyComparison(predicate) != null);
         return selectsPartition ? prepareInput(node, input) : bindOuterColumns(input);
-    }
-
-    /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
-    private @Nullable Comparison findKeyComparison(Expression predicate) {
-        Comparison key = orientComparison(predicate);
-        return key != null
-                        && (key.operator() == ComparisonOperator.EQUAL
-                                || key.operator() == ComparisonOperator.NOT_DISTINCT)
-                ? key
-                : null;
-    }
-
-    /** Returns {@code predicate} in the form {@code inner operator outer}, or null if it has no such form. */
-    private @Nullable Comparison orientComparison(Expression predicate) {
-        if (usesOnlyOuter(predicate)
-                || !(predicate instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))) {
-            return null;
-        }
-        Comparison key = usesOuter(left)
-                ? new Comparison(operator.swapOperands(), right, left)
-                : new Comparison(operator, left, right);
-        return !usesOuter(key.left()) && usesOnlyOuter(key.right()) ? key : null;
     }
 
     private Result rewriteRowOperator(QueryNode.Unary node) {
@@ -389,91 +353,10 @@ final class Decorrelator {
     /** An operator that can fail must not see the rows that match no outer value. */
     private Result prepareInput(QueryNode node, Result input) {
         boolean canFail = QueryNodes.getExpressions(node).stream().anyMatch(Predicates::canRejectRow);
-        if (usesOuter(node) || (canFail && !input.bindings().isEmpty())) {
+        if (correlation.usesOuter(node) || (canFail && !input.bindings().isEmpty())) {
             return bindOuterColumns(input);
         }
-        return canFail ? removeUnmatchedRows(input) : input;
-    }
-
-    /** Uses a semi join on the equalities, because a join with the domain would repeat a row for each outer value that it matches. */
-    private Result removeUnmatchedRows(Result input) {
-        return input.withNode(addSemiJoin(
-                input.node(),
-                input.predicates().stream()
-                        .map(this::findKeyComparison)
-                        .filter(Objects::nonNull)
-                        .toList()));
-    }
-
-    /** Keeps the rows of {@code node} for which an outer row satisfies {@code comparisons}, or all if there is no safe source. */
-    private QueryNode addSemiJoin(QueryNode node, List<Comparison> comparisons) {
-        List<Definition<Expression>> outerKeys = new ArrayList<>();
-        List<Expression> conjuncts = new ArrayList<>();
-        for (Comparison comparison : comparisons) {
-            outerKeys.add(allocator.defineColumn(comparison.right()));
-            conjuncts.add(new Comparison(
-                    comparison.operator(),
-                    comparison.left(),
-                    outerKeys.getLast().column()));
-        }
-        QueryNode source = outerKeys.isEmpty()
-                ? null
-                : DomainSources.findSafeSource(
-                        new Extend(outer, outerKeys), QueryNodes.getColumnIds(Definition.getColumns(outerKeys)));
-        return source == null ? node : new Join(Join.Kind.SEMI, node, source, Expressions.combineConjuncts(conjuncts));
-    }
-
-    /**
-     * Restricts each table of {@code node} that has one of {@code columnIds} to the rows that may satisfy {@code predicates}. A barrier
-     * above a join would separate it from its keys.
-     */
-    private QueryNode restrictTables(QueryNode node, BitSet columnIds, List<Expression> predicates) {
-        if (!QueryNodes.getOutputIds(node).intersects(columnIds) || !QueryNodes.isDeterministic(node)) {
-            return node;
-        }
-        UnaryOperator<QueryNode> restrictor = input -> restrictTables(input, columnIds, predicates);
-        return switch (node) {
-            case Filter _, Extend _ -> QueryNodes.mapNode(node, restrictor, UnaryOperator.identity());
-            case Join(Join.Kind kind, QueryNode left, QueryNode right, Expression condition)
-            when kind != Join.Kind.FULL ->
-                new Join(
-                        kind,
-                        restrictor.apply(left),
-                        kind == Join.Kind.INNER ? restrictor.apply(right) : right,
-                        condition);
-            case Scan _ -> restrictTable(node, predicates);
-            // Such as the barrier of a view.
-            case Sort sort
-            when sort.isLimited() && QueryNodes.getFreeIds(sort).isEmpty() -> restrictTable(node, predicates);
-            default -> node;
-        };
-    }
-
-    private QueryNode restrictTable(QueryNode table, List<Expression> predicates) {
-        BitSet outputIds = QueryNodes.getOutputIds(table);
-        List<Comparison> candidates = predicates.stream()
-                .map(this::orientComparison)
-                .filter(Objects::nonNull)
-                .filter(comparison -> Conjuncts.usesOnly(comparison.left(), outputIds))
-                .toList();
-        List<Comparison> comparisons = candidates.stream()
-                .filter(comparison -> !Predicates.canRejectRow(comparison))
-                .toList();
-        List<Comparison> keys = comparisons.stream()
-                .filter(comparison -> findKeyComparison(comparison) != null)
-                .toList();
-        if (keys.isEmpty() && !comparisons.equals(candidates)) {
-            // Without a barrier, the join can restrict the scan by all of its bounds.
-            return table;
-        }
-        QueryNode restricted = keys.equals(comparisons) ? addSemiJoin(table, keys) : table;
-        // A semi join takes linear time with at most one comparison besides its keys.
-        for (Comparison bound : comparisons) {
-            if (!keys.contains(bound)) {
-                restricted = addSemiJoin(restricted, concatenate(keys, List.of(bound)));
-            }
-        }
-        return restricted instanceof Join ? new ErrorBarrier(restricted) : table;
+        return canFail ? restrictor.removeUnmatchedRows(input) : input;
     }
 
     private static Result applyOperator(QueryNode.Unary node, Result input) {
@@ -484,10 +367,10 @@ final class Decorrelator {
         List<Expression> local = new ArrayList<>();
         List<Expression> predicates = new ArrayList<>(input.predicates());
         for (Expression conjunct : Conjuncts.factorConjuncts(condition)) {
-            (usesOuter(conjunct) ? predicates : local).add(conjunct);
+            (correlation.usesOuter(conjunct) ? predicates : local).add(conjunct);
         }
         // A conjunct that divides or parses must not see the rows that match no outer row.
-        QueryNode restricted = restrictTables(
+        QueryNode restricted = restrictor.restrictTables(
                 input.node(),
                 QueryNodes.getColumnIds(
                         local.stream().filter(Predicates::dividesOrParses).toList()),
@@ -507,7 +390,7 @@ final class Decorrelator {
 
     private Result rewritePreservedInput(QueryNode join, QueryNode left, QueryNode right) {
         Result result = rewriteNode(left);
-        return usesOuter(join) || isCorrelated(right) ? bindOuterColumns(result) : result;
+        return correlation.usesOuter(join) || correlation.isCorrelated(right) ? bindOuterColumns(result) : result;
     }
 
     private Result rewriteFullJoin(Join join) {
@@ -515,7 +398,7 @@ final class Decorrelator {
         Result right = bindOuterColumns(rewriteNode(join.right()));
         List<Expression> conjuncts = Expressions.splitConjuncts(left.substituteBindings(join.condition()));
         List<Definition<Expression>> merged = new ArrayList<>();
-        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        Map<ColumnReference, ColumnReference> bindings = correlation.createBindings();
         bindings.forEach((outerColumn, column) -> {
             Expression leftValue = left.substituteBindings(outerColumn);
             Expression rightValue = right.substituteBindings(outerColumn);
@@ -535,11 +418,11 @@ final class Decorrelator {
         for (int index = 0; index < union.inputs().size(); index++) {
             Result input = bindOuterColumns(rewriteNode(union.inputs().get(index)));
             inputs.add(input.node());
-            rows.add(Stream.concat(union.rows().get(index).stream(), outerColumns.stream())
+            rows.add(Stream.concat(union.rows().get(index).stream(), correlation.getColumns().stream())
                     .map(input::substituteBindings)
                     .toList());
         }
-        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        Map<ColumnReference, ColumnReference> bindings = correlation.createBindings();
         return Result.ofBound(new Union(inputs, concatenate(union.columns(), bindings.values()), rows), bindings);
     }
 
@@ -548,7 +431,7 @@ final class Decorrelator {
         if (!(node instanceof WorkTable table && table.recursionId() == recursionId)) {
             return QueryNodes.mapNode(node, input -> correlateWorkTables(input, recursionId), UnaryOperator.identity());
         }
-        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        Map<ColumnReference, ColumnReference> bindings = correlation.createBindings();
         Result bound =
                 Result.ofBound(new WorkTable(recursionId, concatenate(table.columns(), bindings.values())), bindings);
         return QueryNodes.addFilter(bound.node(), bound.predicates());
@@ -558,7 +441,7 @@ final class Decorrelator {
     private Result bindOuterColumns(Result result) {
         Result bound = Result.ofBound(result.node(), result.bindings());
         if (result.bindings().isEmpty()) {
-            Result domain = createDomain();
+            Result domain = correlation.createDomain();
             bound = domain.withNode(joins.joinLateral(domain.node(), result.node()));
         }
         List<Expression> remaining = new ArrayList<>(result.predicates());
@@ -568,25 +451,9 @@ final class Decorrelator {
     }
 
     private Result evaluateForDomain(QueryNode node) {
-        Result domain = createDomain();
+        Result domain = correlation.createDomain();
         return domain.withNode(
                 joins.joinLateral(domain.node(), QueryNodes.mapAllExpressions(node, domain::substituteBindings)));
-    }
-
-    private Result createDomain() {
-        QueryNode source = DomainSources.findSource(outer, outerIds);
-        if (!Repeatability.isRepeatable(source)) {
-            outer = new Shared(allocator.createSharedId(), outer);
-            source = outer;
-        }
-        Map<ColumnReference, ColumnReference> bindings = createBindings();
-        List<Definition<Expression>> keys =
-                Definition.fromMap(new LinkedHashMap<Expression, ColumnReference>(bindings));
-        return Result.ofBound(new Aggregate(source, keys, List.of()), bindings);
-    }
-
-    private Map<ColumnReference, ColumnReference> createBindings() {
-        return Maps.toMap(outerColumns, column -> allocator.createColumn(column.type()));
     }
 
     /** The rewritten operator no longer runs once for each outer row, which a volatile function would reveal. */
@@ -608,21 +475,5 @@ final class Decorrelator {
     private boolean readsInnerOperand(QueryNode node) {
         BitSet ids = allocator.findVolatileOperands(node);
         return QueryNodes.getInputs(node).stream().anyMatch(input -> DependentJoins.emitsAny(input, ids));
-    }
-
-    private boolean isCorrelated(QueryNode tree) {
-        return QueryNodes.getFreeIds(tree).intersects(outerIds);
-    }
-
-    private boolean usesOuter(QueryNode node) {
-        return QueryNodes.getUsedIds(node).intersects(outerIds);
-    }
-
-    private boolean usesOuter(Expression expression) {
-        return Expressions.getColumnIndexes(expression).intersects(outerIds);
-    }
-
-    private boolean usesOnlyOuter(Expression expression) {
-        return Conjuncts.usesOnly(expression, outerIds);
     }
 }
