@@ -61,12 +61,18 @@ public final class BatchEncoder {
 
     /** Returns a new array that holds {@code batch}. */
     public byte[] encodeBatch(Batch batch) {
+        ByteBuffer encoded = encodeInPlace(batch);
+        return Arrays.copyOf(encoded.array(), encoded.position());
+    }
+
+    /** Returns a buffer whose array holds {@code batch} up to its position. It is valid until the next batch. */
+    public ByteBuffer encodeInPlace(Batch batch) {
         textRanges.clear();
         buffer.clear().putInt(batch.rowCount()).putInt(batch.columns().length);
         for (columnIndex = 0; columnIndex < batch.columns().length; columnIndex++) {
             writeColumn(batch.getColumn(columnIndex), batch.rowCount());
         }
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return buffer;
     }
 
     /** Returns the ranges of the latest batch in ascending order, valid until the next batch. */

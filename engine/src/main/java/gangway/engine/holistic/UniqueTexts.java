@@ -3,8 +3,6 @@ package gangway.engine.holistic;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.columnar.Dictionary;
-import gangway.columnar.DictionaryVector;
 import gangway.columnar.Gatherer;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextHasher;
@@ -13,10 +11,10 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.key.RepeatFilter;
+import gangway.engine.memory.ArrayPool;
 import gangway.engine.vector.TextVectors;
 import gangway.expression.Checkpoints;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /**
@@ -27,12 +25,27 @@ final class UniqueTexts implements GroupedValues {
     private static final int CHUNK_OVERHEAD_BYTES = 128;
 
     /** The rows of one batch. {@code hashes} are those of the strings, without the groups. */
-    private record Chunk(TextVector texts, int[] groups, int[] hashes) {}
+    private record Chunk(int rowCount, TextVector texts, int[] groups, int[] hashes) {
+        long getRetainedBytes() {
+            return CHUNK_OVERHEAD_BYTES
+                    + texts.bytes().length
+                    + Integer.BYTES * ((long) texts.offsets().length + groups.length + hashes.length);
+        }
+
+        void recycleArrays() {
+            ArrayPool.BYTES.recycleArray(texts.bytes());
+            ArrayPool.INTS.recycleArray(texts.offsets());
+            ArrayPool.INTS.recycleArray(groups);
+            ArrayPool.INTS.recycleArray(hashes);
+        }
+    }
 
     private final Queue<Chunk> chunks = new ArrayDeque<>();
     private final TextHasher hasher = new TextHasher();
     private final RepeatFilter.Sampler sampler = new RepeatFilter.Sampler();
     private final int[] pairHashes = new int[Batch.MAX_ROW_COUNT];
+    private final Gatherer gatherer = new Gatherer(DataType.TEXT);
+    private final VectorBuilder flatTexts = new VectorBuilder(DataType.TEXT);
     private boolean areMostUnique = true;
     private long rowCount;
     private long chunkBytes;
@@ -42,16 +55,14 @@ final class UniqueTexts implements GroupedValues {
         if (count == 0) {
             return;
         }
-        int[] hashes = new int[count];
+        int[] hashes = ArrayPool.INTS.takeArray(count);
         TextVectors.hashRows(
                 hasher, TextVectors.getEntries(columns[0]), TextVectors.getEntryIndexes(columns[0]), count, hashes);
-        VectorBuilder copy = new VectorBuilder(DataType.TEXT);
-        copy.appendRange(columns[0], 0, count);
-        TextVector texts = (TextVector) copy.build();
-        Chunk chunk = new Chunk(texts, Arrays.copyOf(groups, count), hashes);
+        Chunk chunk = new Chunk(count, copyTexts(columns[0], count), ArrayPool.INTS.takeArray(count), hashes);
+        System.arraycopy(groups, 0, chunk.groups, 0, count);
         chunks.add(chunk);
         rowCount += count;
-        chunkBytes += CHUNK_OVERHEAD_BYTES + texts.bytes().length + 3L * Integer.BYTES * count;
+        chunkBytes += chunk.getRetainedBytes();
         areMostUnique &= sampler.recordHashes(hashPairs(chunk), count);
     }
 
@@ -63,7 +74,7 @@ final class UniqueTexts implements GroupedValues {
     /** Takes over the entries of {@code other}, which must not be used again. {@code groupMap} translates their groups. */
     void absorbChunks(UniqueTexts other, int[] groupMap) {
         for (Chunk chunk : other.chunks) {
-            Gatherer.gatherInts(groupMap, chunk.groups, 0, chunk.groups.length, chunk.groups, 0);
+            Gatherer.gatherInts(groupMap, chunk.groups, 0, chunk.rowCount, chunk.groups, 0);
             chunks.add(chunk);
             Checkpoints.passCheckpoint();
         }
@@ -81,7 +92,7 @@ final class UniqueTexts implements GroupedValues {
         RepeatFilter filter = new RepeatFilter(rowCount);
         RepeatFilter.Workspace workspace = new RepeatFilter.Workspace();
         for (Chunk chunk : chunks) {
-            filter.addHashes(hashPairs(chunk), chunk.groups.length, workspace);
+            filter.addHashes(hashPairs(chunk), chunk.rowCount, workspace);
             Checkpoints.passCheckpoint();
         }
         PartitionedTexts repeated = new PartitionedTexts();
@@ -89,16 +100,19 @@ final class UniqueTexts implements GroupedValues {
         int[] groups = new int[Batch.MAX_ROW_COUNT];
         int[] hashes = new int[Batch.MAX_ROW_COUNT];
         for (Chunk chunk : removeChunks()) {
-            int count = chunk.groups.length;
+            int count = chunk.rowCount;
             int[] results = filter.testHashes(hashPairs(chunk), count, workspace);
             RepeatFilter.selectRepeated(results, count, selection).gatherInts(chunk.groups, groups);
             selection.gatherInts(chunk.hashes, hashes);
             repeated.addHashedRows(groups, chunk.texts, selection.getRows(), hashes, selection.getCount());
             if (RepeatFilter.selectUnique(results, count, selection).getCount() > 0) {
                 selection.gatherInts(chunk.groups, groups);
-                Vector texts = new DictionaryVector(selection.getRows(), new Dictionary(chunk.texts, count), null);
-                consumer.addValues(groups, needsValues ? new Vector[] {texts} : new Vector[0], selection.getCount());
+                consumer.addValues(
+                        groups,
+                        needsValues ? new Vector[] {gatherer.gather(chunk.texts, selection)} : new Vector[0],
+                        selection.getCount());
             }
+            chunk.recycleArrays();
         }
         repeated.readEntries(needsValues, consumer);
     }
@@ -106,13 +120,14 @@ final class UniqueTexts implements GroupedValues {
     @Override
     public void readRows(GroupedRowConsumer consumer) {
         for (Chunk chunk : removeChunks()) {
-            consumer.addValues(chunk.groups, new Vector[] {chunk.texts}, chunk.groups.length);
+            consumer.addValues(chunk.groups, new Vector[] {chunk.texts}, chunk.rowCount);
+            chunk.recycleArrays();
         }
     }
 
     @Override
     public long getRetainedBytes() {
-        return chunkBytes;
+        return chunkBytes + flatTexts.getRetainedBytes();
     }
 
     /** Each chunk is freed as its rows are copied, so only the filter and the buffers of {@link PartitionedTexts} are added. */
@@ -128,10 +143,27 @@ final class UniqueTexts implements GroupedValues {
         return Iterables.consumingIterable(chunks);
     }
 
+    private TextVector copyTexts(Vector column, int count) {
+        flatTexts.clear();
+        if (!(column instanceof TextVector)) {
+            flatTexts.appendRange(column, 0, count);
+        }
+        TextVector source = column instanceof TextVector text ? text : (TextVector) flatTexts.build();
+        int[] sourceOffsets = source.offsets();
+        int start = sourceOffsets[0];
+        byte[] bytes = ArrayPool.BYTES.takeArray(sourceOffsets[count] - start);
+        System.arraycopy(source.bytes(), start, bytes, 0, sourceOffsets[count] - start);
+        int[] offsets = ArrayPool.INTS.takeArray(count + 1);
+        for (int index = 0; index <= count; index++) {
+            offsets[index] = sourceOffsets[index] - start;
+        }
+        return new TextVector(bytes, offsets, null);
+    }
+
     private int[] hashPairs(Chunk chunk) {
         int[] hashes = chunk.hashes;
         int[] groups = chunk.groups;
-        for (int index = 0; index < hashes.length; index++) {
+        for (int index = 0; index < chunk.rowCount; index++) {
             pairHashes[index] = hashes[index] + groups[index] * 0x9E3779B9;
         }
         return pairHashes;

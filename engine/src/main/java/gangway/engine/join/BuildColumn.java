@@ -10,6 +10,8 @@ import gangway.columnar.PackedIntegers;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.key.CodeRange;
+import gangway.engine.memory.ArrayPool;
+import gangway.engine.memory.PooledArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +36,7 @@ final class BuildColumn {
 
     private final DataType type;
     private final List<Block> blocks = new ArrayList<>();
+    private final PooledArrays arrays = new PooledArrays();
 
     /** Covers the non-null values of every {@link IntegerBlock}. */
     private final CodeRange range = new CodeRange();
@@ -92,11 +95,18 @@ final class BuildColumn {
 
     void absorbColumn(BuildColumn other) {
         blocks.addAll(other.blocks);
+        arrays.absorbArrays(other.arrays);
         range.includeRange(other.range);
         hasOnlyIntegers &= other.hasOnlyIntegers;
         hasNullFlags |= other.hasNullFlags;
         packedBytes += other.packedBytes;
         plainBytes += other.plainBytes;
+    }
+
+    /** No block can be read afterwards. */
+    void recycleBlocks() {
+        blocks.clear();
+        arrays.recycleArrays();
     }
 
     boolean hasNullFlags() {
@@ -159,7 +169,7 @@ final class BuildColumn {
     }
 
     private byte[] packValues(long[] values, int rowCount, long base, int width) {
-        byte[] distances = new byte[rowCount * width];
+        byte[] distances = arrays.takeArray(ArrayPool.BYTES, rowCount * width);
         PackedIntegers.packValues(values, rowCount, base, width, distances, 0);
         packedBytes += distances.length;
         return distances;

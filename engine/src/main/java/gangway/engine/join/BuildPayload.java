@@ -7,6 +7,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.PackedRows;
+import gangway.engine.memory.PooledArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,7 +26,7 @@ final class BuildPayload {
     private final AtomicInteger claimedBatchCount = new AtomicInteger();
 
     /** Allocates the rows of {@code input}, which {@link #storeRows} fills. */
-    BuildPayload(TableLayout layout, BuildRows input, Runnable checkpoint) {
+    BuildPayload(TableLayout layout, BuildRows input, PooledArrays arrays, Runnable checkpoint) {
         buildColumns = Ints.toArray(layout.payloadColumns());
         columns = new PayloadColumn[buildColumns.length];
         CodeRange[] ranges = new CodeRange[columns.length];
@@ -40,7 +41,7 @@ final class BuildPayload {
                     knownRange != null ? knownRange : measureCodes(columns[index], input.selectColumns(buildColumn));
             checkpoint.run();
         }
-        rows = new PackedRows(ranges, input.getRowCount());
+        rows = new PackedRows(ranges, input.getRowCount(), arrays);
     }
 
     /** Stores the batches of {@code input} that no other driver has claimed. */

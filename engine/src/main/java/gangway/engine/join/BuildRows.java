@@ -56,6 +56,11 @@ final class BuildRows {
         }
     }
 
+    /** No row can be read afterwards. */
+    void recycleBlocks() {
+        Arrays.asList(columns).forEach(BuildColumn::recycleBlocks);
+    }
+
     int getRowCount() {
         return batchOffsets.getLast();
     }

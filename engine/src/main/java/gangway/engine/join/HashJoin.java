@@ -10,6 +10,7 @@ import gangway.engine.context.TaskContext;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.memory.MemoryReservation;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
@@ -20,6 +21,7 @@ import gangway.engine.pipeline.Step;
 import gangway.engine.vector.BatchGatherer;
 import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +57,11 @@ public final class HashJoin {
 
     /** One for each element of {@link #getFilteredColumns}, or none. */
     private final List<@Nullable BuildKeySummary> summaries = new ArrayList<>();
+
+    private PooledArrays tableArrays = new PooledArrays();
+
+    /** The rows of the table, from {@link #startBuild} until {@link #finishBuild}. */
+    private @Nullable BuildRows buildRows;
 
     private boolean emitsPositions;
     private @Nullable CacheSlot cacheSlot;
@@ -128,9 +135,10 @@ public final class HashJoin {
             return null;
         }
         BuildRows rows = buffer.removeRows();
+        buildRows = rows;
         tableMemory.absorbReservation(buffer.memory);
-        KeyIndex index = KeyIndex.indexKeys(layout.table, layout.keys, rows, driver::checkpoint);
-        JoinTable newTable = new JoinTable(layout.table, layout.keys, rows, index, driver::checkpoint);
+        KeyIndex index = KeyIndex.indexKeys(layout.table, layout.keys, rows, tableArrays, driver::checkpoint);
+        JoinTable newTable = new JoinTable(layout.table, layout.keys, rows, index, tableArrays, driver::checkpoint);
         adoptTable(newTable);
         summarizeKeys(rows, index, driver);
         return participant -> newTable.storeRows(participant::checkpoint);
@@ -144,6 +152,11 @@ public final class HashJoin {
                 cacheSlot.storeBuild(new CacheSlot.Build(table, new ArrayList<>(summaries)));
             }
         }
+        // A null-aware table reads its rows again.
+        if (buildRows != null && layout.type != JoinType.NULL_AWARE_MARK) {
+            buildRows.recycleBlocks();
+        }
+        buildRows = null;
         tableMemory.shrink(table == null ? 0 : table.getRetainedBytes());
     }
 
@@ -244,6 +257,12 @@ public final class HashJoin {
 
     public void releaseTable() {
         table = null;
+        // Other queries may be using a table that was offered to the cache.
+        if (cacheSlot == null) {
+            tableArrays.recycleArrays();
+        } else {
+            tableArrays = new PooledArrays();
+        }
         summaries.clear();
         tableMemory.release();
     }

@@ -6,6 +6,8 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.memory.ArrayPool;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
 import java.util.List;
@@ -35,22 +37,29 @@ final class HashedKeyIndex {
 
     private int keyCount;
 
-    private HashedKeyIndex(KeyWords keyWords, int rowCount) {
+    private HashedKeyIndex(KeyWords keyWords, int rowCount, PooledArrays arrays) {
         this.keyWords = keyWords;
         wordCount = keyWords.getWordCount();
         idMask = -1 >>> Integer.numberOfLeadingZeros(rowCount);
-        buckets = new long
-                [Math.toIntExact(Math.max(Math.min(MAX_SPARSE_BUCKET_COUNT, 4L * rowCount), 5L * rowCount / 4))];
-        storedWords = new long[Math.multiplyExact(rowCount, wordCount)];
+        buckets = arrays.takeArray(
+                ArrayPool.LONGS,
+                Math.toIntExact(Math.max(Math.min(MAX_SPARSE_BUCKET_COUNT, 4L * rowCount), 5L * rowCount / 4)));
+        Arrays.fill(buckets, 0);
+        storedWords = ArrayPool.LONGS.takeArray(Math.multiplyExact(rowCount, wordCount));
     }
 
     /** Indexes {@code keys}, which have a positive {@code rowCount} in total. */
-    static KeyIndex indexKeys(KeyWords keyWords, List<Batch> keys, int rowCount, Runnable checkpoint) {
-        HashedKeyIndex index = new HashedKeyIndex(keyWords, rowCount);
+    static KeyIndex indexKeys(
+            KeyWords keyWords, List<Batch> keys, int rowCount, PooledArrays arrays, Runnable checkpoint) {
+        HashedKeyIndex index = new HashedKeyIndex(keyWords, rowCount, arrays);
         Finder inserter = index.new Finder(table -> table::insertKeys);
         int[] idByRow = KeyIndex.computeIds(inserter::insertKeys, keys, rowCount, checkpoint);
         if (index.keyCount < rowCount / 2) {
-            index.storedWords = Arrays.copyOf(index.storedWords, index.keyCount * index.wordCount);
+            long[] allWords = index.storedWords;
+            index.storedWords = Arrays.copyOf(allWords, index.keyCount * index.wordCount);
+            ArrayPool.LONGS.recycleArray(allWords);
+        } else {
+            arrays.adoptArray(ArrayPool.LONGS, index.storedWords);
         }
         long retainedBytes =
                 Long.BYTES * ((long) index.buckets.length + index.storedWords.length) + keyWords.getRetainedBytes();

@@ -6,8 +6,9 @@ import gangway.columnar.Batch;
 import gangway.columnar.RowSelection;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.vector.BatchGatherer;
-import gangway.engine.vector.Columns;
+import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import java.util.Arrays;
@@ -35,8 +36,8 @@ final class JoinTable {
 
     private static final int MIN_LONG_SEARCH_ROW_COUNT = 8;
 
-    /** {@code positions} is null if each row's position is its key's id. */
-    private record Input(BuildRows rows, int @Nullable [] positions) {}
+    /** {@code positions} is null if each row's position is its index or, unless {@code keepsOrder}, its key's id. */
+    private record Input(BuildRows rows, int @Nullable [] positions, boolean keepsOrder) {}
 
     /** For each key, the offsets outside which all of its rows are flagged. A stale or lost update only repeats tests. */
     record UnmatchedRanges(int[] starts, int[] ends) {
@@ -78,7 +79,13 @@ final class JoinTable {
     private @Nullable JoinTable nullCandidates;
 
     /** Orders {@code rows} by the ids of {@code index}. The table is complete after {@link #finishTable}. */
-    JoinTable(TableLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
+    JoinTable(
+            TableLayout layout,
+            List<JoinKey> keys,
+            BuildRows rows,
+            KeyIndex index,
+            PooledArrays arrays,
+            Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
         rowCount = rows.getRowCount();
@@ -97,8 +104,10 @@ final class JoinTable {
         matchFlags = new boolean[layout.tracksBuildRows() ? rowCount : 0];
         // Without pairs no row is looked up by key, so the rows keep their input order.
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() && keyCount < rowCount ? idByRow : null;
-        input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
-        payload = new BuildPayload(layout, rows, checkpoint);
+        input = flagIndexByPosition != null || index.areIdsRowIndexes()
+                ? new Input(rows, null, /* keepsOrder= */ true)
+                : new Input(rows, idByRow, /* keepsOrder= */ false);
+        payload = new BuildPayload(layout, rows, arrays, checkpoint);
         unmatchedRanges =
                 keyOffsets != null && layout.tracksBuildRows() && !layout.type().emitsPairs()
                         ? new UnmatchedRanges(keyOffsets)
@@ -136,8 +145,9 @@ final class JoinTable {
 
     /** Returns a complete table that the calling driver has built alone. */
     static JoinTable buildTable(TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        JoinTable table =
-                new JoinTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint);
+        PooledArrays arrays = new PooledArrays();
+        JoinTable table = new JoinTable(
+                layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, arrays, checkpoint), arrays, checkpoint);
         table.storeRows(checkpoint);
         table.finishTable(checkpoint);
         return table;
@@ -147,6 +157,14 @@ final class JoinTable {
     void storeRows(Runnable checkpoint) {
         BuildRows rows = requireNonNull(input).rows();
         int[] knownPositions = input.positions();
+        if (input.keepsOrder()) {
+            payload.storeRows(
+                    rows,
+                    (batchIndex, count, positions) ->
+                            Selections.fillAscending(positions, 0, count, rows.getFirstRow(batchIndex)),
+                    checkpoint);
+            return;
+        }
         KeyFinder finder = createFinder();
         List<Batch> keyBatches = rows.selectColumns(getKeyColumns());
         payload.storeRows(

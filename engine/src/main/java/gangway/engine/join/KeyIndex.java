@@ -12,6 +12,7 @@ import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.JoinKey;
 import java.util.Iterator;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The distinct keys of some build rows, numbered from 0.
  *
  * @param idByRow the id of each row's key, or null if indexing did not compute them
+ * @param areIdsRowIndexes whether the keys are unique and numbered in the order of the rows, so that {@code idByRow} is not needed
  * @param bitmap null, or the index of the key column at {@code bitmapKey}, which determines the other columns of nearly all keys
  */
 record KeyIndex(
@@ -30,6 +32,7 @@ record KeyIndex(
         int keyCount,
         long retainedBytes,
         int @Nullable [] idByRow,
+        boolean areIdsRowIndexes,
         @Nullable BitmapKeyIndex bitmap,
         int bitmapKey) {
     /** A hash table is sized for unique keys, but only so far that duplicates waste little. */
@@ -46,7 +49,7 @@ record KeyIndex(
     private static final int SAMPLED_KEY_COUNT = 16;
 
     KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, int[] idByRow) {
-        this(finders, keyCount, retainedBytes, idByRow, null, 0);
+        this(finders, keyCount, retainedBytes, idByRow, false, null, 0);
     }
 
     /** Returns whether the columns of a composite key have so few values that a {@link KeyTable} will index an array. */
@@ -67,7 +70,8 @@ record KeyIndex(
     }
 
     /** Indexes {@code keys} with the fastest structure that suits their values. */
-    static KeyIndex indexKeys(TableLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    static KeyIndex indexKeys(
+            TableLayout layout, List<JoinKey> keys, BuildRows rows, PooledArrays arrays, Runnable checkpoint) {
         if (hasDenseKey(layout, keys, rows)) {
             return indexByBitmap(createBitmap(keys.getFirst().buildColumn(), 0, rows, checkpoint));
         }
@@ -81,13 +85,14 @@ record KeyIndex(
         }
         if (!keys.isEmpty() && rows.getRowCount() >= MIN_HASHED_ROW_COUNT && !haveFewCombinations(layout, keys, rows)) {
             KeyWords words = new KeyWords(layout, keys, rows);
-            KeyIndex ordered =
-                    words.needsTables() ? null : OrderedKeyIndex.tryIndexKeys(layout, keys, words, rows, checkpoint);
+            KeyIndex ordered = words.needsTables()
+                    ? null
+                    : OrderedKeyIndex.tryIndexKeys(layout, keys, words, rows, arrays, checkpoint);
             if (ordered != null) {
                 return ordered;
             }
             if (keys.size() > 1 || !words.needsTables()) {
-                return HashedKeyIndex.indexKeys(words, selectKeys(keys, rows), rows.getRowCount(), checkpoint);
+                return HashedKeyIndex.indexKeys(words, selectKeys(keys, rows), rows.getRowCount(), arrays, checkpoint);
             }
         }
         return indexByKeyTable(layout, keys, rows, checkpoint);
@@ -117,7 +122,8 @@ record KeyIndex(
     }
 
     private static KeyIndex indexByBitmap(BitmapKeyIndex bitmap) {
-        return new KeyIndex(bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, bitmap, 0);
+        return new KeyIndex(
+                bitmap::createFinder, bitmap.getKeyCount(), bitmap.getRetainedBytes(), null, false, bitmap, 0);
     }
 
     static BitmapKeyIndex createBitmap(int keyColumn, int shift, BuildRows rows, Runnable checkpoint) {

@@ -11,6 +11,8 @@ import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.memory.ArrayPool;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Prefetcher;
@@ -58,6 +60,7 @@ final class OrderedKeyIndex {
     /** The adjacent words of each cell's first key, in order of id. */
     private final long[] storedWords;
 
+    private final PooledArrays arrays = new PooledArrays();
     private int storedCount;
     private @Nullable KeyIndex overflow;
 
@@ -66,13 +69,19 @@ final class OrderedKeyIndex {
         this.keyTypes = keyTypes;
         this.orderedKey = orderedKey;
         this.cells = cells;
-        idByRank = new int[cells.getKeyCount() + 1];
-        storedWords = new long[Math.multiplyExact(cells.getKeyCount(), keyWords.getWordCount())];
+        idByRank = arrays.takeArray(ArrayPool.INTS, cells.getKeyCount() + 1);
+        storedWords =
+                arrays.takeArray(ArrayPool.LONGS, Math.multiplyExact(cells.getKeyCount(), keyWords.getWordCount()));
     }
 
     /** Returns null if no key column follows the order of {@code rows}, or if many keys would share a cell. */
     static @Nullable KeyIndex tryIndexKeys(
-            TableLayout layout, List<JoinKey> keys, KeyWords keyWords, BuildRows rows, Runnable checkpoint) {
+            TableLayout layout,
+            List<JoinKey> keys,
+            KeyWords keyWords,
+            BuildRows rows,
+            PooledArrays tableArrays,
+            Runnable checkpoint) {
         int rowCount = rows.getRowCount();
         int orderedKey = rowCount < MIN_ROW_COUNT || rowCount > MAX_ROW_COUNT ? -1 : findOrderedKey(layout, keys, rows);
         if (orderedKey < 0) {
@@ -89,8 +98,12 @@ final class OrderedKeyIndex {
         }
         List<DataType> keyTypes =
                 Columns.selectTypes(layout.buildTypes(), JoinLayout.getColumns(keys, JoinKey::buildColumn));
-        return new OrderedKeyIndex(keyWords, keyTypes, orderedKey, cells)
-                .storeKeys(KeyIndex.selectKeys(keys, rows), rowCount, checkpoint);
+        OrderedKeyIndex ordered = new OrderedKeyIndex(keyWords, keyTypes, orderedKey, cells);
+        KeyIndex index = ordered.storeKeys(KeyIndex.selectKeys(keys, rows), rowCount, checkpoint);
+        if (index != null) {
+            tableArrays.absorbArrays(ordered.arrays);
+        }
+        return index;
     }
 
     /** Returns the least shift that divides {@code span} into at most {@code cellCount} cells. */
@@ -170,13 +183,16 @@ final class OrderedKeyIndex {
         Finder finder = new Finder();
         BitSet overflowRows = new BitSet();
         RowBuffer overflowKeys = new RowBuffer(keyTypes);
-
-        int[] idByRow = new int[rowCount];
+        boolean areCellsUnique = cells.getKeyCount() == rowCount;
+        Arrays.fill(idByRank, 0, areCellsUnique ? 1 : idByRank.length, 0);
+        int[] idByRow = new int[areCellsUnique ? 0 : rowCount];
         int[] ids = new int[Batch.MAX_ROW_COUNT];
         int firstRow = 0;
         for (Batch batch : batches) {
-            int count = finder.storeRows(batch, cells.getKeyCount() == rowCount, ids);
-            System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
+            int count = finder.storeRows(batch, areCellsUnique, ids);
+            if (!areCellsUnique) {
+                System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
+            }
             overflowKeys.appendRows(batch, finder.selection, 0, count);
             for (int index = 0; index < count; index++) {
                 overflowRows.set(firstRow + finder.selection[index]);
@@ -193,7 +209,7 @@ final class OrderedKeyIndex {
                 + (long) Long.BYTES * storedWords.length;
         if (!overflowRows.isEmpty()) {
             overflow = HashedKeyIndex.indexKeys(
-                    keyWords, overflowKeys.listBatches(), (int) overflowKeys.getRowCount(), checkpoint);
+                    keyWords, overflowKeys.listBatches(), (int) overflowKeys.getRowCount(), arrays, checkpoint);
             int row = -1;
             for (int id : requireNonNull(overflow.idByRow())) {
                 row = overflowRows.nextSetBit(row + 1);
@@ -202,7 +218,14 @@ final class OrderedKeyIndex {
             keyCount += overflow.keyCount();
             retainedBytes += overflow.retainedBytes() + Integer.BYTES * overflowKeys.getRowCount();
         }
-        return new KeyIndex(Finder::new, keyCount, retainedBytes, idByRow, cells, orderedKey);
+        return new KeyIndex(
+                Finder::new,
+                keyCount,
+                retainedBytes,
+                areCellsUnique ? null : idByRow,
+                areCellsUnique,
+                cells,
+                orderedKey);
     }
 
     private final class Finder implements KeyFinder {

@@ -175,7 +175,7 @@ final class RowMatcher {
                 if (endOffset - offset > MIN_FILLED_PAIR_COUNT && entries == null && decidedFlags == null) {
                     int filledCount = Math.min(endOffset - offset, capacity - count) - 1;
                     Arrays.fill(probeRows, count, count + filledCount, probeRow);
-                    fillAscending(buildRows, count, filledCount, offset);
+                    Selections.fillAscending(buildRows, count, filledCount, offset);
                     count += filledCount;
                     offset += filledCount;
                 }
@@ -234,13 +234,6 @@ final class RowMatcher {
             setFlags(table.matchFlags, matches, count);
         }
         return consumer == null || count == 0 || consumer.acceptPairs(rows, matches, count);
-    }
-
-    private static void fillAscending(int[] values, int startIndex, int count, int firstValue) {
-        int[] identity = Selections.getIdentity();
-        for (int index = startIndex; index < startIndex + count; index++) {
-            values[index] = identity[index] + (firstValue - startIndex);
-        }
     }
 
     private static void setFlags(boolean[] flags, int[] selection, int count) {

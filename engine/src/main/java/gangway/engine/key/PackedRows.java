@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.simd.ReductionLoops;
+import gangway.engine.memory.ArrayPool;
+import gangway.engine.memory.PooledArrays;
 import gangway.engine.vector.Prefetcher;
 
 /**
@@ -21,13 +23,13 @@ public final class PackedRows {
     private final long[] words;
 
     /** {@code ranges} must cover, for each column, every code that will be stored. */
-    public PackedRows(CodeRange[] ranges, int rowCount) {
+    public PackedRows(CodeRange[] ranges, int rowCount, PooledArrays arrays) {
         layout = KeyLayout.createNarrow(ranges, null);
         columnCount = ranges.length;
         wordCount = columnCount == 0 ? 0 : layout.getWordCount();
         isNarrow = columnCount > 0 && layout.getBitCount() <= Integer.SIZE;
-        narrowRows = new int[isNarrow ? rowCount : 0];
-        words = new long[isNarrow ? 0 : Math.multiplyExact(rowCount, wordCount)];
+        narrowRows = arrays.takeArray(ArrayPool.INTS, isNarrow ? rowCount : 0);
+        words = arrays.takeArray(ArrayPool.LONGS, isNarrow ? 0 : Math.multiplyExact(rowCount, wordCount));
     }
 
     public long getRetainedBytes() {

@@ -20,7 +20,7 @@ final class PageBuffer {
 
     private final int maxRowCount;
     private final BatchEncoder encoder;
-    private final List<byte[]> pages = new ArrayList<>();
+    private final List<EncodedPage> pages = new ArrayList<>();
     private List<DataType> types;
     private @Nullable BatchBuffer stagedRows;
     private long pageBytes;
@@ -68,8 +68,8 @@ final class PageBuffer {
     }
 
     /** Removes and returns the pages, which exclude the staged rows. */
-    List<byte[]> removePages() {
-        List<byte[]> removedPages = List.copyOf(pages);
+    List<EncodedPage> removePages() {
+        List<EncodedPage> removedPages = List.copyOf(pages);
         pages.clear();
         pageBytes = 0;
         return removedPages;
@@ -90,10 +90,10 @@ final class PageBuffer {
     }
 
     private void encodePage(BatchBuffer rows) {
-        byte[] page = encoder.encodeBatch(rows.build());
+        EncodedPage page = new EncodedPage(rows.build(), encoder);
         pages.add(page);
-        pageBytes += page.length;
-        totalDecodedBytes += rows.getRetainedBytes() - Math.max(0, rows.getSharedBytes() - page.length);
+        pageBytes += page.getRetainedBytes();
+        totalDecodedBytes += rows.getRetainedBytes() - Math.max(0, rows.getSharedBytes() - page.getRetainedBytes());
         rows.clear();
     }
 }

@@ -16,6 +16,7 @@ public final class Partition {
     private record Page(Function<BatchDecoder, Batch> reader, TextCoder coder) {}
 
     private final List<Page> pages = new ArrayList<>();
+    private final List<EncodedPage> residentPages = new ArrayList<>();
     private long rowCount;
     private long retainedBytes;
     private long decodedBytes;
@@ -55,12 +56,15 @@ public final class Partition {
         rowCount += rows.getTotalRowCount();
         decodedBytes += rows.getTotalDecodedBytes();
         retainedBytes += rows.getRetainedBytes();
-        rows.removePages().forEach(page -> pages.add(new Page(decoder -> decoder.decodeBatch(page), coder)));
+        for (EncodedPage page : rows.removePages()) {
+            pages.add(new Page(page::decodeBatch, coder));
+            residentPages.add(page);
+        }
     }
 
-    void spillPages(List<byte[]> spilledPages, TextCoder coder, SpillFile file) {
-        for (byte[] page : spilledPages) {
-            SpillFile.Block block = file.appendPage(page);
+    void spillPages(List<EncodedPage> spilledPages, TextCoder coder, SpillFile file) {
+        for (EncodedPage page : spilledPages) {
+            SpillFile.Block block = file.appendPage(page.removeBytes());
             synchronized (this) {
                 pages.add(new Page(block::readBatch, coder));
             }
@@ -70,7 +74,8 @@ public final class Partition {
     /** Drops the rows, and returns the bytes of memory that they held. */
     long removeRows() {
         pages.clear();
-
+        residentPages.forEach(EncodedPage::recycleBytes);
+        residentPages.clear();
         return retainedBytes;
     }
 }

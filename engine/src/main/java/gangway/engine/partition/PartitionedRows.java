@@ -223,7 +223,7 @@ public final class PartitionedRows {
                 return;
             }
             flushBuffers();
-            Queue<byte[]> pages = new ArrayDeque<>();
+            Queue<EncodedPage> pages = new ArrayDeque<>();
             for (PageBuffer buffer : buffers) {
                 pages.addAll(buffer.removePages());
             }
@@ -235,7 +235,9 @@ public final class PartitionedRows {
             BatchDecoder decoder = new BatchDecoder();
             TextCoder.Decoder textDecoder = new TextCoder.Decoder();
             while (!pages.isEmpty()) {
-                appendBatch(textDecoder.decodePage(decoder.decodeBatch(pages.remove()), coder));
+                EncodedPage page = pages.remove();
+                appendBatch(textDecoder.decodePage(page.decodeBatch(decoder), coder));
+                page.recycleBytes();
             }
             pageMemory.release();
         }
@@ -314,7 +316,7 @@ public final class PartitionedRows {
                 files.add(file);
             }
             for (int index = 0; index < buffers.length; index++) {
-                List<byte[]> pages = buffers[index].removePages();
+                List<EncodedPage> pages = buffers[index].removePages();
                 if (!pages.isEmpty()) {
                     getPartition(index).spillPages(pages, coder, file);
                 }

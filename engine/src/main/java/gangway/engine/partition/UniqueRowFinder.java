@@ -7,6 +7,7 @@ import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
 import gangway.engine.key.RepeatFilter;
+import gangway.engine.memory.ArrayPool;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
@@ -29,9 +30,11 @@ import java.util.function.BiConsumer;
  */
 public final class UniqueRowFinder {
     /** An encoded batch, with the hash of each row's key. */
-    private record Page(byte[] bytes, int[] hashes, TextCoder coder) {
+    private record Page(EncodedPage rows, int rowCount, int[] hashes, TextCoder coder) {
         long getRetainedBytes() {
-            return bytes.length + (Integer.BYTES + RepeatFilter.BYTES_PER_HASH + 1L) * hashes.length;
+            return rows.getRetainedBytes()
+                    + (long) Integer.BYTES * hashes.length
+                    + (RepeatFilter.BYTES_PER_HASH + 1L) * rowCount;
         }
     }
 
@@ -82,7 +85,7 @@ public final class UniqueRowFinder {
         RepeatFilter filter = new RepeatFilter(rowCount);
         RepeatFilter.Workspace workspace = new RepeatFilter.Workspace();
         for (Page page : finishedPages) {
-            filter.addHashes(page.hashes, page.hashes.length, workspace);
+            filter.addHashes(page.hashes, page.rowCount, workspace);
             driver.checkpoint();
         }
         return filter;
@@ -94,13 +97,15 @@ public final class UniqueRowFinder {
         TextCoder.Decoder textDecoder = new TextCoder.Decoder();
         for (Page page = pages.poll(); page != null; page = pages.poll()) {
             releasePage(page);
-            consumer.accept(textDecoder.decodePage(decoder.decodeBatch(page.bytes), page.coder), page.hashes);
+            consumer.accept(textDecoder.decodePage(page.rows.decodeBatch(decoder), page.coder), page.hashes);
+            page.rows.recycleBytes();
+            ArrayPool.INTS.recycleArray(page.hashes);
         }
     }
 
     private synchronized void releasePage(Page page) {
         retainedBytes -=
-                page.getRetainedBytes() - (long) RepeatFilter.BYTES_PER_HASH * (isAbandoned ? 0 : page.hashes.length);
+                page.getRetainedBytes() - (long) RepeatFilter.BYTES_PER_HASH * (isAbandoned ? 0 : page.rowCount);
         memory.shrink(retainedBytes);
     }
 
@@ -108,11 +113,11 @@ public final class UniqueRowFinder {
         long newBytes = retainedBytes + page.getRetainedBytes() + addedCoderBytes;
         // The extra quarter is free again when the pages are separated.
         isAbandoned = isAbandoned
-                || !sampler.recordHashes(page.hashes, page.hashes.length)
+                || !sampler.recordHashes(page.hashes, page.rowCount)
                 || !memory.tryResize(newBytes + newBytes / 4);
         if (!isAbandoned) {
             retainedBytes = newBytes;
-            rowCount += page.hashes.length;
+            rowCount += page.rowCount;
         }
         return !isAbandoned;
     }
@@ -147,10 +152,14 @@ public final class UniqueRowFinder {
         }
 
         private boolean tryHoldBack(Batch batch) {
-            int[] hashes = new int[batch.rowCount()];
-            Codes.narrowCodes(hasher.hashKeys(batch), hashes.length, hashes);
+            int[] hashes = ArrayPool.INTS.takeArray(batch.rowCount());
+            Codes.narrowCodes(hasher.hashKeys(batch), batch.rowCount(), hashes);
             long previousCoderBytes = coder.getRetainedBytes();
-            Page page = new Page(encoder.encodeBatch(coder.encodeBatch(batch, /* hasMemory= */ true)), hashes, coder);
+            Page page = new Page(
+                    new EncodedPage(coder.encodeBatch(batch, /* hasMemory= */ true), encoder),
+                    batch.rowCount(),
+                    hashes,
+                    coder);
             return tryAddPage(page, coder.getRetainedBytes() - previousCoderBytes) && pages.add(page);
         }
     }

@@ -16,6 +16,13 @@ public final class Selections {
         return IDENTITY;
     }
 
+    /** Writes consecutive integers from {@code firstValue} to a range of {@code values} that ends within one batch. */
+    public static void fillAscending(int[] values, int startIndex, int count, int firstValue) {
+        for (int index = startIndex; index < startIndex + count; index++) {
+            values[index] = IDENTITY[index] + (firstValue - startIndex);
+        }
+    }
+
     /** Returns 0 if {@code isNull}, otherwise a mask of all bits. The JIT compiles this form without a branch. */
     public static long getValueMask(boolean isNull) {
         return (isNull ? 1 : 0) - 1L;
