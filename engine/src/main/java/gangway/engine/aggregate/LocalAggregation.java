@@ -30,6 +30,9 @@ abstract class LocalAggregation implements Operator {
 
     private boolean isBypassed;
 
+    /** Whether the keys have turned out to be few, although the first rows repeated none. */
+    private boolean hasResumed;
+
     LocalAggregation(AggregationLayout layout, Driver driver, OperatorFactory consumer) {
         stateConsumer = new Pipeline(consumer, driver);
         this.layout = layout;
@@ -42,8 +45,18 @@ abstract class LocalAggregation implements Operator {
     /** Returns whether flushed state rows stay in this task, so that more of them cost no network traffic. */
     abstract boolean isMergeLocal();
 
+    /** Returns whether the flushed rows have shown that at most about {@code keyCount} keys repeat again and again. */
+    boolean hasFewRepeatedKeys(long keyCount) {
+        return false;
+    }
+
     @Override
     public final void processBatch(Batch batch) {
+        if (isBypassed && !hasResumed && hasFewRepeatedKeys(MAX_CACHED_GROUP_COUNT)) {
+            flushGroups();
+            isBypassed = false;
+            hasResumed = true;
+        }
         if (table == null) {
             table = new GroupTable(layout, driver);
             tableRowCount = 0;
@@ -63,11 +76,14 @@ abstract class LocalAggregation implements Operator {
         revisitCount += groupCount == previousGroupCount
                 ? 0
                 : 2L * table.countRowsBelow(previousGroupCount / 2, batch.rowCount());
+        boolean keepsGroups = hasResumed && groupCount <= 3 * MAX_CACHED_GROUP_COUNT / 2;
         // By the birthday bound, n draws from d keys repeat about n * n / (2 * d) times.
-        boolean isRarelyRevisited = groupCount >= MIN_SAMPLED_GROUP_COUNT
+        boolean isRarelyRevisited = !keepsGroups
+ && groupCount >= MIN_SAMPLED_GROUP_COUNT
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal()
+                && !keepsGroups
                 && (isRarelyRevisited || groupCount > MAX_UNPARTITIONED_GROUP_COUNT)
                 && (isPartitioningCheaper(table, batch.rowCount())
                         || (isRarelyRevisited

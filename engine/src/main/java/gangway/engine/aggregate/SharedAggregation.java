@@ -193,6 +193,12 @@ public final class SharedAggregation {
         }
 
         @Override
+        boolean hasFewRepeatedKeys(long keyCount) {
+            UniqueRowFinder finder = uniqueRows;
+            return finder != null && finder.hasEndedWithFewKeys(keyCount);
+        }
+
+        @Override
         public void finish() {
             GroupTable groups = removeGroups();
             if (groups != null) {

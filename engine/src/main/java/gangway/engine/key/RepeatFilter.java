@@ -91,6 +91,10 @@ public final class RepeatFilter {
                     && (sampleCount < MIN_SAMPLE_COUNT || getRepeatFraction() <= MAX_REPEAT_FRACTION);
         }
 
+        public long estimateDistinctCount() {
+            return (long) sampledHashes.size() << SAMPLED_BIT_COUNT;
+        }
+
         public double getRepeatFraction() {
             return (double) (sampleCount - sampledHashes.size()) / Math.max(1, sampleCount);
         }

@@ -47,6 +47,9 @@ public final class UniqueRowFinder {
     private long rowCount;
     private volatile boolean isAbandoned;
 
+    /** The number of distinct keys when too many of them repeated. */
+    private volatile long repeatedKeyCount = Long.MAX_VALUE;
+
     public UniqueRowFinder(List<DataType> types, int[] keyColumns, TaskResources resources) {
         this.types = types;
         this.keyColumns = keyColumns;
@@ -75,6 +78,11 @@ public final class UniqueRowFinder {
             uniqueOutput.finish();
             otherOutput.finish();
         };
+    }
+
+    /** Returns whether so many keys have repeated that no rows are held back any longer, and up to {@code keyCount} have occurred. */
+    public boolean hasEndedWithFewKeys(long keyCount) {
+        return repeatedKeyCount <= keyCount;
     }
 
     public synchronized void release() {
@@ -111,10 +119,12 @@ public final class UniqueRowFinder {
 
     private synchronized boolean tryAddPage(Page page, long addedCoderBytes) {
         long newBytes = retainedBytes + page.getRetainedBytes() + addedCoderBytes;
+        if (!isAbandoned && !sampler.recordHashes(page.hashes, page.rowCount)) {
+            repeatedKeyCount = sampler.estimateDistinctCount();
+            isAbandoned = true;
+        }
         // The extra quarter is free again when the pages are separated.
-        isAbandoned = isAbandoned
-                || !sampler.recordHashes(page.hashes, page.rowCount)
-                || !memory.tryResize(newBytes + newBytes / 4);
+        isAbandoned = isAbandoned || !memory.tryResize(newBytes + newBytes / 4);
         if (!isAbandoned) {
             retainedBytes = newBytes;
             rowCount += page.rowCount;
