@@ -79,7 +79,7 @@ abstract class LocalAggregation implements Operator {
         boolean keepsGroups = hasResumed && groupCount <= 3 * MAX_CACHED_GROUP_COUNT / 2;
         // By the birthday bound, n draws from d keys repeat about n * n / (2 * d) times.
         boolean isRarelyRevisited = !keepsGroups
- && groupCount >= MIN_SAMPLED_GROUP_COUNT
+                && groupCount >= MIN_SAMPLED_GROUP_COUNT
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal()

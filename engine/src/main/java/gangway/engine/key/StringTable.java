@@ -2,12 +2,14 @@ package gangway.engine.key;
 
 import com.google.common.math.IntMath;
 import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.ComparisonLoops;
 import gangway.engine.vector.Prefetcher;
+import gangway.engine.vector.Selections;
 import java.util.Arrays;
 
 /**
@@ -19,10 +21,15 @@ import java.util.Arrays;
 final class StringTable {
     private static final int MAX_SPARSE_SLOT_COUNT = 1 << 14;
 
+    private static final int MIN_ROWS_PER_NEW_STRING = 4;
+
     private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
     private TextVector strings;
     private long[] slots;
     private int[] newRows = {};
+
+    /** Whether few strings of the last inserted batch were new. */
+    private boolean areMostKnown;
 
     StringTable() {
         this(0, 0, new long[16]);
@@ -61,15 +68,11 @@ final class StringTable {
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
         }
-        if (Prefetcher.exceedsCache((long) Long.BYTES * slots.length)) {
-            loadSlots(slots, hashes, count, ids);
-        }
         int matchCount;
         if (insertsAbsent) {
-            newRows = Buffers.ensureCapacity(newRows, count);
-            matchCount = insertHashes(hashes, rowIndexes, count, ids, matches);
-            appendStrings(source, newRows, 0, count - matchCount);
+            matchCount = insertStrings(source, rowIndexes, count, hashes, matches, ids);
         } else {
+            prefetchSlots(hashes, count, ids);
             matchCount = findHashes(slots, hashes, count, ids, matches);
         }
         int undecidedCount = ComparisonLoops.removeEqualRows(
@@ -107,6 +110,63 @@ final class StringTable {
 
     long getGrowthBytes() {
         return builder.getGrowthBytes();
+    }
+
+    /** Numbers the strings by their hashes alone. Returns the count of the indexes that are yet to be compared, which go to {@code matches}. */
+    private int insertStrings(TextVector source, int[] rowIndexes, int count, int[] hashes, int[] matches, long[] ids) {
+        newRows = Buffers.ensureCapacity(newRows, count);
+        int newCount;
+        int matchCount = count;
+        if (areMostKnown) {
+            probeTwoSlots(slots, hashes, count, newRows);
+            Codes.widenCodes(newRows, 0, count, ids);
+            newCount = insertSelectedHashes(
+                    hashes, rowIndexes, matches, Selections.selectNegative(newRows, count, matches), ids);
+            Selections.fillAscending(matches, 0, count, 0);
+        } else {
+            prefetchSlots(hashes, count, ids);
+            matchCount = insertHashes(hashes, rowIndexes, count, ids, matches);
+            newCount = count - matchCount;
+        }
+        appendStrings(source, newRows, 0, newCount);
+        areMostKnown = newCount < count / MIN_ROWS_PER_NEW_STRING;
+        return matchCount;
+    }
+
+    private void prefetchSlots(int[] hashes, int count, long[] scratch) {
+        if (Prefetcher.exceedsCache((long) Long.BYTES * slots.length)) {
+            loadSlots(slots, hashes, count, scratch);
+        }
+    }
+
+    /** Writes the id of each hash that is in one of its first two slots, and otherwise -1, without a branch. */
+    private static void probeTwoSlots(long[] slots, int[] hashes, int count, int[] ids) {
+        int shift = HashSlots.getShift(slots);
+        int mask = slots.length - 1;
+        for (int index = 0; index < count; index++) {
+            int hash = hashes[index];
+            long first = slots[(hash >>> shift) & mask] ^ ((long) hash << Integer.SIZE);
+            long second = slots[((hash >>> shift) + 1) & mask] ^ ((long) hash << Integer.SIZE);
+            // Only a slot with this hash, or an empty one if the hash is 0, now has an upper half of 0.
+            int firstMask = (int) (((first >>> Integer.SIZE) - 1) >> 63);
+            int secondMask = (int) (((second >>> Integer.SIZE) - 1) >> 63);
+            ids[index] = (((int) first & firstMask) | ((int) second & secondMask & ~firstMask)) - 1;
+        }
+    }
+
+    /** Like {@link #insertHashes}, for the first {@code count} of {@code indexes}. Returns the count of the new hashes. */
+    private int insertSelectedHashes(int[] hashes, int[] rowIndexes, int[] indexes, int count, long[] ids) {
+        int shift = HashSlots.getShift(slots);
+        int firstId = getSize();
+        int newCount = 0;
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            int id = HashSlots.insertHash(slots, hashes[index], shift, firstId + newCount);
+            ids[index] = id;
+            newRows[newCount] = rowIndexes[index];
+            newCount = Math.max(newCount, id + 1 - firstId);
+        }
+        return newCount;
     }
 
     private void reserveSlots(int stringCount) {
