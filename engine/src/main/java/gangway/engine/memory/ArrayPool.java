@@ -28,11 +28,16 @@ public final class ArrayPool<T> {
     public static final ArrayPool<long[]> LONGS =
             new ArrayPool<>(Long.BYTES, long[]::new, array -> array.length, array -> Arrays.fill(array, POISON));
 
+    private static final int HEADER_BYTES = 32;
+
     /** A shorter array costs less to copy than to keep. */
     private static final int MIN_BYTES = 2 << 10;
 
     /** The unused part of a longer array would matter. */
-    private static final int MAX_BYTES = 64 << 20;
+    private static final int MAX_BYTES = (64 << 20) - HEADER_BYTES;
+
+    /** A longer array leaves room for its header, since a collector with regions would otherwise give it one more region. */
+    private static final int MAX_UNPADDED_BYTES = 256 << 10;
 
     /** A pooled length has this many significant bits, so at most a ninth of an array is unused. */
     private static final int LENGTH_BIT_COUNT = 4;
@@ -45,7 +50,7 @@ public final class ArrayPool<T> {
     private final Consumer<T> poisoner;
     private final List<Deque<WeakReference<T>>> arraysBySizeClass = Stream.<Deque<WeakReference<T>>>generate(
                     ConcurrentLinkedDeque::new)
-            .limit(getSizeClass(MAX_BYTES) + 1L)
+            .limit(getSizeClass(roundLength(MAX_BYTES)) + 1L)
             .toList();
 
     private ArrayPool(int elementBytes, IntFunction<T> allocator, ToIntFunction<T> lengths, Consumer<T> poisoner) {
@@ -60,8 +65,8 @@ public final class ArrayPool<T> {
         if (!isPooled(length)) {
             return allocator.apply(length);
         }
-        int pooledLength = roundLength(length);
-        Deque<WeakReference<T>> arrays = arraysBySizeClass.get(getSizeClass(pooledLength));
+        int pooledLength = computePooledLength(length);
+        Deque<WeakReference<T>> arrays = arraysBySizeClass.get(getSizeClass(roundLength(pooledLength)));
         for (WeakReference<T> reference = arrays.pollFirst(); reference != null; reference = arrays.pollFirst()) {
             T array = reference.get();
             if (array != null) {
@@ -77,13 +82,18 @@ public final class ArrayPool<T> {
         if (POISONS_ARRAYS) {
             poisoner.accept(array);
         }
-        if (isPooled(length) && length == roundLength(length)) {
-            arraysBySizeClass.get(getSizeClass(length)).addFirst(new WeakReference<>(array));
+        if (isPooled(length) && length == computePooledLength(length)) {
+            arraysBySizeClass.get(getSizeClass(roundLength(length))).addFirst(new WeakReference<>(array));
         }
     }
 
     private boolean isPooled(int length) {
         return length >= MIN_BYTES / elementBytes && length <= MAX_BYTES / elementBytes;
+    }
+
+    private int computePooledLength(int length) {
+        int headerLength = length > MAX_UNPADDED_BYTES / elementBytes ? HEADER_BYTES / elementBytes : 0;
+        return roundLength(length + headerLength) - headerLength;
     }
 
     private static int roundLength(int length) {
