@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The newest load of each worker, from any number of observers. Thread-safe. */
@@ -12,7 +13,15 @@ public final class LoadTable {
     /** A worker that plans no longer use sends no report. Once its load is unknown, they try it again. */
     static final long MAX_AGE_MILLIS = 3_000;
 
-    record Entry(long backlogNanos, double slowdown, long observedAtMillis) {}
+    /** A very slow worker finishes no task for seconds, so its load also lasts as long as its backlog, up to this time. */
+    private static final long MAX_EXTENSION_MILLIS = 10_000;
+
+    record Entry(long backlogNanos, double slowdown, long observedAtMillis) {
+        boolean isExpired(long nowMillis) {
+            return nowMillis - observedAtMillis
+                    > MAX_AGE_MILLIS + Math.min(TimeUnit.NANOSECONDS.toMillis(backlogNanos), MAX_EXTENSION_MILLIS);
+        }
+    }
 
     private final Map<Integer, Entry> entriesByWorker = new ConcurrentHashMap<>();
 
@@ -26,9 +35,9 @@ public final class LoadTable {
     public List<WorkerLoad> listLoads(long nowMillis) {
         List<WorkerLoad> loads = new ArrayList<>();
         entriesByWorker.forEach((workerIndex, entry) -> {
-            long ageMillis = nowMillis - entry.observedAtMillis();
-            if (ageMillis <= MAX_AGE_MILLIS) {
-                loads.add(new WorkerLoad(workerIndex, ageMillis, entry.backlogNanos(), entry.slowdown()));
+            if (!entry.isExpired(nowMillis)) {
+                loads.add(new WorkerLoad(
+                        workerIndex, nowMillis - entry.observedAtMillis(), entry.backlogNanos(), entry.slowdown()));
             }
         });
         return loads;
@@ -37,7 +46,7 @@ public final class LoadTable {
     @Nullable
     Entry findEntry(int workerIndex, long nowMillis) {
         Entry entry = entriesByWorker.get(workerIndex);
-        return entry == null || nowMillis - entry.observedAtMillis() > MAX_AGE_MILLIS ? null : entry;
+        return entry == null || entry.isExpired(nowMillis) ? null : entry;
     }
 
     void clear() {

@@ -51,6 +51,14 @@ class WorkerDelaysTest {
     }
 
     @Test
+    void keepsALongBacklogUntilItCanHaveDrained() {
+        recordBacklog(1, 5_000_000_000L, 0);
+
+        assertThat(delays.getDelayNanos(1, 8_000)).isEqualTo(5e9);
+        assertThat(delays.getDelayNanos(1, 8_001)).isNaN();
+    }
+
+    @Test
     void learnsTheLoadsThatOtherCoordinatorsHaveHeard() {
         WorkerDelays other = new WorkerDelays();
         LoadTable leader = new LoadTable();
