@@ -7,6 +7,7 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
@@ -75,6 +76,14 @@ class ConnectionFailureTest {
 
         assertThat(cluster.nodes().queryRows("SELECT 1 FROM gangway.tickets WHERE team = 'reset' AND attempt > 1"))
                 .isNotEmpty();
+    }
+
+    /** The workers seem to be on another host than the coordinator, so the result passes their send windows. */
+    @Test
+    void returnsALargeResultFromAnotherHost() throws Exception {
+        assertThat(new HashSet<>(cluster.startQuery(0, "export", "SELECT id, note FROM shipments")
+                        .get()))
+                .hasSize(400_000);
     }
 
     @Test

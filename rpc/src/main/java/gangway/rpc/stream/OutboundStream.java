@@ -148,7 +148,8 @@ public final class OutboundStream {
 
     /** Sends the pending pages, or returns true if the caller must schedule them after it has released the lock. */
     private boolean completeMessage() {
-        isScheduled = isPaced();
+        // A result's last message, which is often its only one, leaves in the worker's report.
+        isScheduled = isPaced() && !(isFinished && id.consumerIndex() == StreamId.COORDINATOR);
         if (!isScheduled) {
             sendPendingPages();
         }

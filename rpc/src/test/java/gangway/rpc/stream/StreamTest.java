@@ -29,7 +29,7 @@ class StreamTest {
     private final List<Runnable> scheduledSends = new ArrayList<>();
     private boolean hasBacklog;
     private boolean isPaced;
-    private final OutboundStream producer = new OutboundStream(ID, WINDOW_BYTES, memory, new StreamLink() {
+    private final StreamLink link = new StreamLink() {
         @Override
         public void sendMessage(int nodeIndex, StreamMessage message) {
             sentData.add((StreamData) message);
@@ -53,7 +53,8 @@ class StreamTest {
             assertThat(Thread.holdsLock(producer)).isFalse();
             scheduledSends.add(send);
         }
-    });
+    };
+    private OutboundStream producer = new OutboundStream(ID, WINDOW_BYTES, memory, link);
     private final InboundStream consumer = new InboundStream(ID, WINDOW_BYTES, (_, message) -> replies.add(message));
 
     /** Throws instead of waiting. */
@@ -191,6 +192,19 @@ class StreamTest {
 
         assertThat(producer.isOpen()).isFalse();
         assertThat(sentData).extracting(StreamData::endMarker).containsExactly(new EndMarker(1, 5));
+    }
+
+    @Test
+    void schedulesAResultExceptItsLastMessage() {
+        isPaced = true;
+        producer = new OutboundStream(new StreamId(1, 0, 0, 0, StreamId.COORDINATOR), WINDOW_BYTES, memory, link);
+        addPages(1, 100);
+        scheduledSends.removeFirst().run();
+
+        producer.finish();
+
+        assertThat(scheduledSends).isEmpty();
+        assertThat(sentData).extracting(StreamData::endMarker).containsExactly(null, new EndMarker(1, 5));
     }
 
     @Test

@@ -488,17 +488,24 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 && endpoint.watchBacklog(start.peerAddresses().getOrDefault(nodeIndex, coordinator), listener);
     }
 
+    /** Returns null for a worker whose streams the coordinator relays. */
+    private @Nullable NodeAddress findDirectAddress(int nodeIndex) {
+        return nodeIndex == StreamId.COORDINATOR
+                ? coordinator
+                : start.peerAddresses().get(nodeIndex);
+    }
+
     /** Traffic within a host crosses no link. */
     @Override
     public boolean isPaced(int nodeIndex) {
-        NodeAddress address = start.peerAddresses().get(nodeIndex);
+        NodeAddress address = findDirectAddress(nodeIndex);
         return address != null
                 && !address.host().equals(endpoint.getLocalAddress().host());
     }
 
     @Override
     public void scheduleSend(int nodeIndex, long byteCount, Runnable send) {
-        flow.scheduleSend(getAddress(nodeIndex), byteCount, () -> {
+        flow.scheduleSend(requireNonNull(findDirectAddress(nodeIndex)), byteCount, () -> {
             try {
                 send.run();
             } catch (RuntimeException exception) {
