@@ -69,7 +69,7 @@ class WorkerDelaysTest {
         other.pollOwnLoads(7_100).forEach(load -> leader.addLoad(load, 100));
         delays.addSharedLoads(leader.listLoads(100), 1_100);
 
-        long meanBacklogNanos = 6_000;
+        double meanBacklogNanos = 6_000;
         assertThat(delays.getDelayNanos(1, 1_100)).isEqualTo(9_000 + meanBacklogNanos);
         assertThat(delays.getDelayNanos(2, 1_100)).isEqualTo(3_000 + meanBacklogNanos);
         assertThat(delays.getDelayNanos(1, 1_001 + LoadTable.MAX_AGE_MILLIS)).isNaN();
