@@ -46,6 +46,8 @@ final class RecoveryHorizonTest {
 
     private final long[] acknowledgedIndexes = new long[5];
 
+    private int memberCount = 5;
+
     /** For each member, the last entry after which the leader's state did not list it as absent. */
     private final long[] lastPresentIndexes = new long[5];
 
@@ -63,6 +65,18 @@ final class RecoveryHorizonTest {
     void startGroup() {
         leader.onLeadershipGained(1, nowMillis);
         runGroup(5 * STEP_MILLIS, 0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void removalOfAnAbsentManagerReleasesItsStates() {
+        runGroup(2 * ABSENCE_TIMEOUT_MILLIS, 0, 1, 2, 3);
+        assertThat(pinnedLogIndexes).isNotEmpty();
+
+        memberCount = 4;
+        runGroup(3 * STEP_MILLIS, 0, 1, 2, 3);
+
+        assertThat(pinnedLogIndexes).isEmpty();
+        assertThat(leader.getState().getAbsentManagers()).isEmpty();
     }
 
     @Test
@@ -226,8 +240,7 @@ final class RecoveryHorizonTest {
                     new ReplicationProgress(
                             getLastLogIndex(),
                             Maps.toMap(
-                                    ContiguousSet.closedOpen(0, acknowledgedIndexes.length),
-                                    member -> acknowledgedIndexes[member])),
+                                    ContiguousSet.closedOpen(0, memberCount), member -> acknowledgedIndexes[member])),
                     nowMillis);
             pinnedLogIndexes.removeIf(
                     index -> !pins.isPinned(getStateIndex(Math.max(0, index - 1)), getStateIndex(index + 1)));

@@ -170,6 +170,26 @@ final class TransportTest {
         }
     }
 
+    @ParameterizedTest(name = "oldestVersion={0}")
+    @ValueSource(ints = {1, 2})
+    void acceptsOnlyAPeerWithACommonClusterVersion(int oldestVersion) throws Exception {
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            Frame handshake =
+                    new Handshake(new NodeAddress("127.0.0.1", 1), 1, 0, oldestVersion, oldestVersion + 1).toFrame();
+            socket.write(new ByteBuffer[] {
+                handshake.listParts().getFirst(), SMALL_FRAME.listParts().getFirst()
+            });
+
+            if (oldestVersion == 1) {
+                assertThat(node.payloads.take().get()).isEqualTo((byte) 7);
+            } else {
+                var _ = socket.socket().getInputStream().readAllBytes();
+                assertThat(node.payloads).isEmpty();
+            }
+        }
+    }
+
     @Test
     void replacesHalfOpenConnectionWhenPeerRestarts() throws Exception {
         try (Node node = new Node(0, LONG_TIMEOUT);

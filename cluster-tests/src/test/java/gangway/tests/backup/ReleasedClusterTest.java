@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.cli.cluster.NodeRole;
+import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import gangway.manager.store.RaftFiles;
 import gangway.tests.fixture.GangwayCommand;
@@ -219,9 +220,19 @@ class ReleasedClusterTest {
         List<LocalNode> managers = cluster.readClusterFile().listNodes(NodeRole.MANAGER);
         List<StoredState> states = new ArrayList<>();
         for (LocalNode manager : managers) {
-            try (RaftFiles files = new RaftFiles(Path.of(manager.dataDirectory()), listAddresses(managers))) {
-                StoredState state = files.readContents().state();
-                files.replaceLog(state.hardState(), state.snapshot().position(), state.entries());
+            Path directory = Path.of(manager.dataDirectory());
+            StoredState state =
+                    new RaftFiles(directory, List.of()).readContents().state();
+            // Without a stored membership, the addresses of the log's header are the founders.
+            try (RaftFiles files = new RaftFiles(directory, listAddresses(managers))) {
+                if (state.snapshot().membership() != null) {
+                    files.writeSnapshot(new Snapshot(
+                            state.snapshot().position(), state.snapshot().state()));
+                }
+                files.replaceLog(
+                        state.hardState().withFounders(List.of()),
+                        state.snapshot().position(),
+                        state.entries());
                 states.add(state);
             }
         }

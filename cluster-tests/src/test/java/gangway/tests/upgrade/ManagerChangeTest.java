@@ -4,11 +4,15 @@ import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static gangway.tests.upgrade.RollingUpgradeTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gangway.cli.cluster.LocalNode;
+import gangway.cli.cluster.NodeRole;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +24,7 @@ final class ManagerChangeTest {
             "SELECT name, state FROM gangway.nodes WHERE role = 'manager' ORDER BY 1";
 
     @Test
-    void growsFromOneAndReplacesEveryManagerUnderLoad() throws Exception {
+    void growsFromOneUnderLoadDropsTheFounderAndRecoversByForce() throws Exception {
         try (TestCluster cluster = TestCluster.start("--managers", 1, "--workers", 3)) {
             try (ReconnectingClients clients = new ReconnectingClients(cluster)) {
                 cluster.runClusterCommand("start", "--managers", 3);
@@ -41,6 +45,28 @@ final class ManagerChangeTest {
                 cluster.killNode(cluster.findLeader());
                 clients.waitForProgress();
             }
+            List<String> counts = cluster.queryRows("SELECT count(*) FROM postings");
+            String survivor = cluster.findLeader();
+            cluster.stopCluster();
+            assertThat(GangwayCommand.runGangway(
+                                    "recover",
+                                    "--accept-data-loss",
+                                    "--data-directory",
+                                    cluster.getNode(survivor).dataDirectory())
+                            .requireSuccess())
+                    .contains(cluster.getNode("manager-4").formatAddress())
+                    .doesNotContain(cluster.getNode("manager-0").formatAddress());
+            for (LocalNode manager : cluster.readClusterFile().listNodes(NodeRole.MANAGER)) {
+                if (!manager.name().equals(survivor)) {
+                    cluster.deleteNodeData(manager.name());
+                }
+            }
+
+            // It also adds the dropped managers again.
+            cluster.startCluster();
+
+            assertThat(cluster.queryRows(MANAGERS_SQL)).hasSize(5);
+            assertThat(cluster.queryRows("SELECT count(*) FROM postings")).isEqualTo(counts);
             assertThat(Path.of(cluster.getNode("manager-0").logFile()))
                     .content()
                     .contains("removed by DROP NODE");
@@ -102,6 +128,11 @@ final class ManagerChangeTest {
                     cluster, "ALTER CLUSTER ADD MANAGER '127.0.0.1:%s'".formatted(port), "55000", "no manager at");
             assertFailure(cluster, "SET ROLE finance; DROP NODE \"manager-0\"", "42501", "DROP NODE");
             assertFailure(cluster, "BEGIN; DROP NODE \"manager-0\"", "25001", "transaction");
+            cluster.executeSql("CREATE USER auditor SUPERUSER TEAM finance", "ALTER USER auditor READ ONLY");
+            try (Connection auditor = cluster.openConnection(0, "auditor")) {
+                assertThatThrownBy(() -> TestCluster.queryRows(auditor, "ALTER CLUSTER FINALIZE UPGRADE"))
+                        .hasMessageContaining("read-only");
+            }
             cluster.killNode("manager-2");
             cluster.executeSql("INSERT INTO lanes VALUES (2)");
 

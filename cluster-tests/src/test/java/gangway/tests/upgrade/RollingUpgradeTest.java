@@ -34,12 +34,13 @@ final class RollingUpgradeTest {
     @Test
     void upgradesRollsBackAndFinalizesUnderLoad() throws Exception {
         Path next = NextRelease.buildInstallation(directory.resolve("next"));
-        try (TestCluster cluster = TestCluster.start("--workers", 3);
+        try (TestCluster cluster = TestCluster.start("--workers", 4, "--racks", 3);
                 ReconnectingClients clients = new ReconnectingClients(cluster)) {
             cluster.executeSql("CREATE TEAM paused", "GRANT SELECT ON lanes TO paused", "ALTER TEAM paused PAUSE");
             submitTickets(cluster);
 
-            cluster.runClusterCommand(next, "upgrade").requireSuccess();
+            assertThat(cluster.runClusterCommand(next, "upgrade").requireSuccess())
+                    .contains("Restarted worker-0, worker-3 in");
             assertThat(cluster.queryRows(VERSIONS_SQL)).containsExactly(VERSION + "|" + NextRelease.VERSION);
             assertFailure(cluster, NEW_FUNCTION_SQL, "42883", "next_double");
             submitTickets(cluster);

@@ -39,7 +39,7 @@ public record HardState(int generation, int term, int votedFor, DiskStatus diskS
         return new HardState(newGeneration, term, votedFor, diskStatus, founders);
     }
 
-    HardState withFounders(List<String> addresses) {
+    public HardState withFounders(List<String> addresses) {
         return new HardState(generation, term, votedFor, diskStatus, addresses);
     }
 
