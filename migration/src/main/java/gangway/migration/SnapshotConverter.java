@@ -10,6 +10,7 @@ import java.util.Map;
 final class SnapshotConverter {
     private SnapshotConverter() {}
 
+    @SuppressWarnings("NullAway") // The class file omits the annotations of a compact constructor.
     static ClusterSnapshot convertSnapshot(gangway.migration.v2.state.ClusterSnapshot released) {
         return new ClusterSnapshot(
                 released.clusterId(),

@@ -22,13 +22,14 @@ public final class RegistrationMonitor implements Closeable {
             Future<?> registration,
             Duration interval,
             Consumer<String> onWarning) {
-        String warning = "Not yet registered with the managers %s. Check --managers, that a majority of them are"
-                + " running and reachable, and that all nodes have the same --credentials.";
         thread = Thread.startVirtualThread(() -> {
             try {
                 Thread.sleep(interval);
                 while (!registration.isDone()) {
-                    onWarning.accept(warning.formatted(managers.get()));
+                    onWarning.accept(
+                            ("Not yet registered with the managers %s. Check --managers, that a majority of them are"
+                                            + " running and reachable, and that all nodes have the same --credentials.")
+                                    .formatted(managers.get()));
                     Thread.sleep(interval);
                 }
             } catch (InterruptedException _) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.ObjectArrays;
 import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PostgresServer;
@@ -33,35 +32,10 @@ final class CertificateTest {
 
     @Test
     void bothClientPortsFollowTheCompanysFiles() throws Exception {
+        runOpenssl("req -x509 -newkey rsa:2048 -nodes -keyout root.key -out root.crt -subj /CN=root");
         runOpenssl(
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-keyout",
-                "root.key",
-                "-out",
-                "root.crt",
-                "-subj",
-                "/CN=root");
-        runOpenssl(
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-keyout",
-                "issuer.key",
-                "-out",
-                "issuer.crt",
-                "-subj",
-                "/CN=issuer",
-                "-CA",
-                "root.crt",
-                "-CAkey",
-                "root.key");
-        issueCertificate("first", "genrsa", "-traditional");
+                "req -x509 -newkey rsa:2048 -nodes -keyout issuer.key -out issuer.crt -subj /CN=issuer -CA root.crt -CAkey root.key");
+        issueCertificate("first", "genrsa -traditional");
         installFile("first.crt", "server.crt");
         installFile("first.key", "server.key");
         try (SecureCluster cluster = new SecureCluster(directory)) {
@@ -73,7 +47,7 @@ final class CertificateTest {
                     "--tls-certificate", directory.resolve("server.crt"), "--tls-key", directory.resolve("server.key"));
             assertSubject(cluster, "CN=first");
 
-            issueCertificate("second", "ecparam", "-genkey", "-name", "secp384r1");
+            issueCertificate("second", "ecparam -genkey -name secp384r1");
             installFile("second.crt", "server.crt");
             waitUntilAsserted(() -> {
                 assertSubject(cluster, "CN=first");
@@ -85,7 +59,7 @@ final class CertificateTest {
             waitUntilAsserted(() -> assertSubject(cluster, "CN=second"));
 
             // One file with Windows line ends holds everything.
-            issueCertificate("third", "genpkey", "-algorithm", "RSA");
+            issueCertificate("third", "genpkey -algorithm RSA");
             String bundle =
                     Files.readString(directory.resolve("third.key")) + Files.readString(directory.resolve("third.crt"));
             for (String name : List.of("server.crt", "server.key")) {
@@ -101,18 +75,7 @@ final class CertificateTest {
     @Test
     void refusesUnusableFilesAtTheStart() throws Exception {
         runOpenssl(
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-passout",
-                "pass:secret",
-                "-keyout",
-                "encrypted.key",
-                "-out",
-                "server.crt",
-                "-subj",
-                "/CN=server");
+                "req -x509 -newkey rsa:2048 -passout pass:secret -keyout encrypted.key -out server.crt -subj /CN=server");
         Path certificate = directory.resolve("server.crt");
         try (SecureCluster cluster = new SecureCluster(directory)) {
             Map<String, List<Object>> optionsByMessage = ImmutableMap.of(
@@ -194,35 +157,20 @@ final class CertificateTest {
         }
     }
 
-    private void issueCertificate(String name, String... keyCommand) throws IOException {
-        runOpenssl(ObjectArrays.concat(keyCommand, new String[] {"-out", name + ".key"}, String.class));
-        runOpenssl(
-                "req",
-                "-x509",
-                "-sha384",
-                "-key",
-                name + ".key",
-                "-out",
-                name + ".crt",
-                "-subj",
-                "/CN=" + name,
-                "-CA",
-                "issuer.crt",
-                "-CAkey",
-                "issuer.key",
-                "-addext",
-                "subjectAltName=IP:127.0.0.1",
-                "-addext",
-                "basicConstraints=CA:false");
+    private void issueCertificate(String name, String keyCommand) throws IOException {
+        runOpenssl("%s -out %s.key".formatted(keyCommand, name));
+        runOpenssl("req -x509 -sha384 -key %1$s.key -out %1$s.crt -subj /CN=%1$s -CA issuer.crt -CAkey issuer.key"
+                        .formatted(name)
+                + " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false");
         appendFile(directory.resolve("issuer.crt"), directory.resolve(name + ".crt"));
     }
 
-    private void runOpenssl(String... arguments) {
+    private void runOpenssl(String arguments) {
         GangwayCommand.runProcess(new ProcessBuilder(Lists.asList(
                                 PostgresServer.findProgramDirectory()
                                         .resolve("openssl")
                                         .toString(),
-                                arguments))
+                                arguments.split(" ", -1)))
                         .directory(directory.toFile()))
                 .requireSuccess();
     }

@@ -44,7 +44,7 @@ final class FormatSamples {
             DataType.INTEGER,
             index -> index * 7L - 50,
             DataType.BIGINT,
-            index -> index * index * 1_000_003L,
+            index -> 1_000_003L * index * index,
             DataType.DOUBLE,
             index -> index * 0.25,
             DataType.ofNumeric(12, 2),

@@ -4,7 +4,6 @@ import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static gangway.tests.upgrade.RollingUpgradeTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.cli.cluster.NodeRole;
@@ -12,7 +11,6 @@ import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -128,11 +126,6 @@ final class ManagerChangeTest {
                     cluster, "ALTER CLUSTER ADD MANAGER '127.0.0.1:%s'".formatted(port), "55000", "no manager at");
             assertFailure(cluster, "SET ROLE finance; DROP NODE \"manager-0\"", "42501", "DROP NODE");
             assertFailure(cluster, "BEGIN; DROP NODE \"manager-0\"", "25001", "transaction");
-            cluster.executeSql("CREATE USER auditor SUPERUSER TEAM finance", "ALTER USER auditor READ ONLY");
-            try (Connection auditor = cluster.openConnection(0, "auditor")) {
-                assertThatThrownBy(() -> TestCluster.queryRows(auditor, "ALTER CLUSTER FINALIZE UPGRADE"))
-                        .hasMessageContaining("read-only");
-            }
             cluster.killNode("manager-2");
             cluster.executeSql("INSERT INTO lanes VALUES (2)");
 

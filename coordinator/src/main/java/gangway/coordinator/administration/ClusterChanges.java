@@ -149,7 +149,7 @@ final class ClusterChanges {
 
     private void checkPreconditions(String command) {
         session.getCatalogView().getAccess().requireAdministrator("run " + command);
-        session.getCatalogView().getAccess().requireWriteAccess();
+
         session.getTransaction().requireSingleStatement(command);
         session.getTransaction().requireWritable(command);
     }

@@ -6,10 +6,10 @@ import com.google.common.collect.Maps;
 import gangway.columnar.Interval;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The codecs of types whose values are one of several alternatives. */
 final class UnionCodecs {
@@ -18,23 +18,25 @@ final class UnionCodecs {
     static final class EnumCodec implements TypeCodec {
         private final NameTags<Enum<?>> constants;
 
-        /** By ordinal. */
-        private final @Nullable VersionGate[] gates;
+        private final Map<Enum<?>, VersionGate> gatesByConstant = new HashMap<>();
 
         EnumCodec(Class<?> type) {
             constants = new NameTags<>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name);
-            gates = new VersionGate[type.getEnumConstants().length];
+
             Map<String, Field> fieldsByName = Maps.uniqueIndex(List.of(type.getFields()), Field::getName);
             for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
-                gates[constant.ordinal()] = VersionGate.findGate(
+                VersionGate gate = VersionGate.findGate(
                         requireNonNull(fieldsByName.get(constant.name())), type.getName() + "." + constant.name());
+                if (gate != null) {
+                    gatesByConstant.put(constant, gate);
+                }
             }
         }
 
         @Override
         public void writeValue(ByteWriter writer, Object value) {
             Enum<?> constant = (Enum<?>) value;
-            VersionGate gate = gates[constant.ordinal()];
+            VersionGate gate = gatesByConstant.get(constant);
             if (gate != null) {
                 gate.checkWrite();
             }
@@ -44,7 +46,7 @@ final class UnionCodecs {
         @Override
         public Object readValue(ByteReader reader) {
             Enum<?> constant = constants.readAlternative(reader);
-            VersionGate gate = gates[constant.ordinal()];
+            VersionGate gate = gatesByConstant.get(constant);
             if (gate != null) {
                 gate.recordRead();
             }
