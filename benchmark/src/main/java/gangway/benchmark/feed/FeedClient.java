@@ -71,7 +71,7 @@ record FeedClient(Settings settings, int index) implements Callable<FeedClient.R
             while (System.nanoTime() - startNanos < settings.duration().toNanos()) {
                 long arrivalNanos = batchNanos == 0 ? System.nanoTime() : startNanos + delaysMillis.size() * batchNanos;
                 TimeUnit.NANOSECONDS.sleep(arrivalNanos + batchNanos - System.nanoTime());
-                long revision = delaysMillis.size() + 1;
+                long revision = delaysMillis.size() + 1L;
                 for (int count = 0; count < settings.batchSize(); count++) {
                     long id = drawId();
                     statement.setLong(1, revision);

@@ -121,8 +121,8 @@ final class ConstraintRows {
                             .set("conindid", entry.getIndexOid())
                             .set("conkey", getColumnNumbers(entry.table(), constraint.columnIds()))
                             .set("conbin", constraint instanceof TableConstraint.Check check ? check.sql() : null);
-                    if (constraint instanceof TableConstraint.ForeignKey key
-                            && entry.referencedTable() instanceof TableDefinition referenced) {
+                    TableDefinition referenced = entry.referencedTable();
+                    if (constraint instanceof TableConstraint.ForeignKey key && referenced != null) {
                         int referencedOid = Oids.getRelationOid(referenced.id());
                         String keyName = findReferencedKeyName(entry);
                         row.set("confrelid", referencedOid)

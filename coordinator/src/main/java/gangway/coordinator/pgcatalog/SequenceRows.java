@@ -45,11 +45,11 @@ public final class SequenceRows {
 
     static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {
         Predicate<SequenceEntry> hasName = entry -> entry.sequence().name().equals(name.getName());
-        return Stream.ofNullable(
-                        view.searchTable(name, table -> listEntries(table).anyMatch(hasName)))
-                .flatMap(SequenceRows::listEntries)
-                .filter(hasName)
-                .findFirst();
+        TableDefinition owner =
+                view.searchTable(name, table -> listEntries(table).anyMatch(hasName));
+        return owner == null
+                ? Optional.empty()
+                : listEntries(owner).filter(hasName).findFirst();
     }
 
     static Optional<SequenceEntry> findSequence(Catalog catalog, int oid) {
@@ -57,24 +57,25 @@ public final class SequenceRows {
     }
 
     static @Nullable SequenceEntry findSequence(Relation relation, ColumnDefinition column) {
-        return relation instanceof TableDefinition table
-                        && table.findSequence(column.id()) instanceof ColumnSequence sequence
-                ? new SequenceEntry(table, sequence)
-                : null;
+        if (!(relation instanceof TableDefinition table)) {
+            return null;
+        }
+        ColumnSequence sequence = table.findSequence(column.id());
+        return sequence == null ? null : new SequenceEntry(table, sequence);
     }
 
     /** Returns the default that the catalogs show. An identity column has none. */
     static @Nullable String findDefaultText(Relation relation, ColumnDefinition column) {
-        return findSequence(relation, column) instanceof SequenceEntry entry
-                        && entry.sequence().kind() == ColumnSequence.Kind.SERIAL
+        SequenceEntry entry = findSequence(relation, column);
+        return entry != null && entry.sequence().kind() == ColumnSequence.Kind.SERIAL
                 ? "nextval('%s'::regclass)".formatted(entry.formatName().replace("'", "''"))
                 : column.defaultSql();
     }
 
     /** Returns {@code ALWAYS} or {@code BY DEFAULT} for an identity column, and otherwise null. */
     static @Nullable String findIdentityKind(Relation relation, ColumnDefinition column) {
-        return findSequence(relation, column) instanceof SequenceEntry entry
-                        && entry.sequence().kind() != ColumnSequence.Kind.SERIAL
+        SequenceEntry entry = findSequence(relation, column);
+        return entry != null && entry.sequence().kind() != ColumnSequence.Kind.SERIAL
                 ? entry.sequence().kind().name().replace('_', ' ')
                 : null;
     }

@@ -81,7 +81,9 @@ final class ChangeInput {
     static ChangeInput fromInsert(TableDefinition table, WriteRules rules, Batch rows) {
         ChangeInput input = new ChangeInput(table);
         int changeIndex = input.addChange(Iterables.getOnlyElement(rules.changes(), INSERTION), List.of());
-        rows.toRows(table.getColumnTypes()).forEach(row -> input.addRow(new Row(0, changeIndex, row, List.of())));
+        for (List<@Nullable Object> row : rows.toRows(table.getColumnTypes())) {
+            input.addRow(new Row(0, changeIndex, row, Collections.<@Nullable Object>emptyList()));
+        }
         return input;
     }
 

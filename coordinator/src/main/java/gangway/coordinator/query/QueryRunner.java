@@ -218,10 +218,11 @@ public final class QueryRunner {
             return runQuery(query, parameters);
         }
         checkReturning(query);
-        if (!session.getTransaction().isSingleStatement()
-                && ChangeTemplate.isPredictable(query)
-                && batches.tryRunBatch(List.of(new RowStatement(query, parameters)))
-                        instanceof List<StatementResult> results) {
+        List<StatementResult> results =
+                !session.getTransaction().isSingleStatement() && ChangeTemplate.isPredictable(query)
+                        ? batches.tryRunBatch(List.of(new RowStatement(query, parameters)))
+                        : null;
+        if (results != null) {
             session.getRecorder().noteQuery(session.getCatalogView(), query.prepared());
             return results.getFirst();
         }

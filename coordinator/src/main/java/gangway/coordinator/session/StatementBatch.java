@@ -14,7 +14,6 @@ import gangway.planner.PreparedQuery;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +118,7 @@ public final class StatementBatch implements AutoCloseable {
 
     /** Gives the query history one record for each shape of statement, with the text of the first. */
     private void recordStatements(List<Portal> range, List<StatementResult> rangeResults) {
-        Map<Object, List<Integer>> indexesByShape = new IdentityHashMap<>();
+        IdentityHashMap<Object, List<Integer>> indexesByShape = new IdentityHashMap<>();
         List<List<Integer>> groups = new ArrayList<>();
         for (int index = 0; index < range.size(); index++) {
             PreparedQuery.WriteTarget target = requireNonNull(

@@ -107,7 +107,8 @@ public final class SessionSequences {
         for (Map<SequenceKey, Long> values : List.copyOf(uncommittedValues.values())) {
             values.keySet().forEach(key -> {
                 Map<SequenceKey, Long> latest = findUncommittedValues(key);
-                if (latest != null && latest.get(key) instanceof Long value) {
+                Long value = latest == null ? null : latest.get(key);
+                if (value != null) {
                     lastValues.put(key, value);
                 }
             });

@@ -203,7 +203,8 @@ public record TableDefinition(
         for (TableConstraint constraint : constraints) {
             if (!(constraint instanceof TableConstraint.ForeignKey key)) {
                 mapped.add(constraint);
-            } else if (newIds.get(key.referencedTableId()) instanceof Long newId) {
+            } else if (newIds.containsKey(key.referencedTableId())) {
+                long newId = newIds.get(key.referencedTableId());
                 mapped.add(
                         new TableConstraint.ForeignKey(key.name(), key.columnIds(), newId, key.referencedColumnIds()));
             }

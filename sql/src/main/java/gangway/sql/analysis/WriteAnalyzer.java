@@ -183,8 +183,9 @@ final class WriteAnalyzer {
         List<Expression> row = new ArrayList<>(valueIndexes.size());
         for (int valueIndex : valueIndexes) {
             ColumnDefinition column = table.columns().get(row.size());
+            ColumnSequence sequence = table.findSequence(column.id());
             boolean isOverridden = overriding == DataStatement.Overriding.USER_VALUE
-                    && table.findSequence(column.id()) instanceof ColumnSequence sequence
+                    && sequence != null
                     && sequence.kind() != ColumnSequence.Kind.SERIAL;
             row.add(
                     valueIndex < 0 || isOverridden
@@ -320,8 +321,9 @@ final class WriteAnalyzer {
     }
 
     private void requireAssignable(ColumnDefinition column, DataStatement.Overriding clause) {
+        ColumnSequence sequence = table.findSequence(column.id());
         if (clause == DataStatement.Overriding.NONE
-                && table.findSequence(column.id()) instanceof ColumnSequence sequence
+                && sequence != null
                 && sequence.kind() == ColumnSequence.Kind.ALWAYS) {
             throw new SqlException(
                     SqlState.GENERATED_ALWAYS,

@@ -217,7 +217,8 @@ final class RowChangeApplier {
     private void lookUpRows(Lookup lookup, Map<StoredRowId, Row> rowsById) {
         Set<Integer> shards = new TreeSet<>();
         for (Input input : inputs) {
-            if (RowKey.extractKey(input.values(), lookup.columns()) instanceof RowKey key) {
+            RowKey key = RowKey.extractKey(input.values(), lookup.columns());
+            if (key != null) {
                 lookup.rowsByKey().putIfAbsent(key, new ArrayList<>(1));
                 shards.add((int) input.shard());
             }
@@ -351,11 +352,13 @@ final class RowChangeApplier {
                 // The new key was not looked up.
                 throw createSequenceError();
             }
-            if (lookup.rowsByKey().get(oldKey) instanceof List<Row> rows) {
-                rows.remove(row);
+            List<Row> oldRows = lookup.rowsByKey().get(oldKey);
+            if (oldRows != null) {
+                oldRows.remove(row);
             }
-            if (lookup.rowsByKey().get(newKey) instanceof List<Row> rows) {
-                rows.add(row);
+            List<Row> newRows = lookup.rowsByKey().get(newKey);
+            if (newRows != null) {
+                newRows.add(row);
             }
         }
         if (hasSeveralStatements) {
@@ -368,7 +371,7 @@ final class RowChangeApplier {
         row.values = newValues;
         row.statementIndex = input.statementIndex();
         if (writer.returnsRows()) {
-            List<@Nullable Object> affected = new ArrayList<>(requireNonNullElse(newValues, oldValues));
+            List<@Nullable Object> affected = new ArrayList<@Nullable Object>(requireNonNullElse(newValues, oldValues));
             affected.add(input.position());
             affectedRows.add(affected);
         }
@@ -434,7 +437,8 @@ final class RowChangeApplier {
         long addedBytes = 0;
         for (Row row : changedRows) {
             for (Lookup lookup : lookups) {
-                if (findKey(row.values, lookup.columns()) instanceof RowKey key) {
+                RowKey key = findKey(row.values, lookup.columns());
+                if (key != null) {
                     lookup.earlierKeys().add(key);
                     addedBytes += key.estimateBytes();
                 }

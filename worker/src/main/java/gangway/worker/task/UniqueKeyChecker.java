@@ -126,9 +126,8 @@ final class UniqueKeyChecker {
                     storedRows.createFilters(key.columnIds(), keys),
                     rows -> {
                         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-                            if (!isDeleted(rows, rowIndex)
-                                    && readKey(rows, rowIndex) instanceof RowKey value
-                                    && keys.contains(value)) {
+                            RowKey value = isDeleted(rows, rowIndex) ? null : readKey(rows, rowIndex);
+                            if (value != null && keys.contains(value)) {
                                 throw value.createViolation(storedRows.table(), key, session);
                             }
                         }
@@ -227,9 +226,10 @@ final class UniqueKeyChecker {
         Consumer<Batch> collector = rows -> {
             long[] hashes = hasher.hashKeys(rows);
             for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-                if (suspects.contains(hashes[rowIndex])
-                        && !isDeleted(rows, rowIndex)
-                        && readKey(rows, rowIndex) instanceof RowKey value) {
+                RowKey value = suspects.contains(hashes[rowIndex]) && !isDeleted(rows, rowIndex)
+                        ? readKey(rows, rowIndex)
+                        : null;
+                if (value != null) {
                     addUniqueKey(values, value);
                 }
             }
