@@ -41,6 +41,18 @@ final class NodeCommandTest {
     }
 
     @Test
+    void readsProfilesFromTheFileAndTheEnvironmentWithoutPrintingThem() throws IOException {
+        NodeConfig config = parseConfig(
+                "managers = a:1\ndata-directory = /data\ns3-old_lake-secret-key = hidden\ns3-old_lake-region = file",
+                Map.of("GANGWAY_S3_OLD_LAKE_REGION", "environment", "AWS_SECRET_ACCESS_KEY", "other"));
+
+        assertThat(config.profileSettings().get())
+                .isEqualTo(Map.of(
+                        "GANGWAY_S3_OLD_LAKE_SECRET_KEY", "hidden", "GANGWAY_S3_OLD_LAKE_REGION", "environment"));
+        assertThat(config.toString()).doesNotContain("hidden");
+    }
+
+    @Test
     void refusesUnknownKeyInFile() {
         assertThatThrownBy(() -> parseConfig("data-dir = x", Map.of()))
                 .hasMessageContaining("unknown key \"data-dir\"");

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -199,6 +200,32 @@ class BackupVersionsTest {
         cluster.executeSql("REFRESH MATERIALIZED VIEW books.intact");
         assertThat(cluster.queryRows("SELECT * FROM books.intact, december_books.intact"))
                 .containsExactly("3|2");
+    }
+
+    @Test
+    void uploadsALargeSegmentAndALargeManifestInParts() throws Exception {
+        cluster.executeSql(
+                "CREATE TABLE books.large WITH (shards = 1) AS SELECT n AS id, md5(n::text) || md5(n || 'x') AS note FROM generate_series(1, 1300000) n");
+        for (int index = 0; index < 6; index++) {
+            cluster.executeSql(
+                    "CREATE VIEW books.v%s AS SELECT 1".formatted(index),
+                    "COMMENT ON VIEW books.v%s IS '%s'".formatted(index, "x".repeat(1_000_000)));
+        }
+        List<String> expectedRows = readDigest("books.large");
+        Set<String> multipartKeys = ConcurrentHashMap.newKeySet();
+        server.getProxy().setPolicy(request -> {
+            if (request.contains("partNumber=2")) {
+                multipartKeys.add(request.substring(0, request.indexOf('?')));
+            }
+            return Fault.NONE;
+        });
+
+        runCommand("backup", Destination.LOCATION).requireSuccess();
+        dropEverything();
+        runCommand("restore", Destination.LOCATION).requireSuccess();
+
+        assertThat(multipartKeys).hasSize(2);
+        assertThat(readDigest("books.large")).isEqualTo(expectedRows);
     }
 
     @Test

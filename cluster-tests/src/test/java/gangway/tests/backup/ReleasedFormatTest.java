@@ -28,7 +28,10 @@ class ReleasedFormatTest {
         try (TestCluster cluster = startCluster()) {
             archive.extractMembers(cluster, List.of("backup"));
             SampleDatabase.runCommand(
-                            "restore", cluster, "admin", cluster.getDirectory().resolve("backup"))
+                            "backup", cluster, "admin", cluster.getDirectory().resolve("backup"), "--keep=2")
+                    .requireSuccess();
+            SampleDatabase.runCommand(
+                            "restore", cluster, "admin", cluster.getDirectory().resolve("backup"), "--version=1")
                     .requireSuccess();
             SampleDatabase.assertComplete(cluster);
 
