@@ -81,7 +81,8 @@ record CatalogObjects(ScanRequest request) {
             String name = Setting.SEARCH_PATH.getSqlName();
             List<String> searchPath =
                     new SettingValue(name, requireNonNull(request.settings().apply(name))).parseIdentifiers();
-            return isReadable() && findQuery() instanceof ViewDefinition view
+            ViewDefinition view = findQuery();
+            return isReadable() && view != null
                     ? StoredTexts.formatCurrentQuery(
                             view,
                             request::findRelation,

@@ -219,8 +219,8 @@ final class RelationRows {
     /** In PostgreSQL a view's rule depends on the view itself and on each relation that it reads. */
     static Stream<CatalogRow> listDependencies(CatalogObjects objects) {
         return objects.listRelations()
-                .flatMap(entry -> entry.findQuery() instanceof ViewDefinition view
-                        ? Stream.concat(Stream.of(view.name()), view.dependencies().stream())
+                .flatMap(entry -> Stream.ofNullable(entry.findQuery())
+                        .flatMap(view -> Stream.concat(Stream.of(view.name()), view.dependencies().stream())
                                 .map(name -> new CatalogRow()
                                         .set("classid", objects.getSystemTableOid("pg_rewrite"))
                                         .set("objid", Oids.getPartOid(entry.oid(), 0))
@@ -232,8 +232,7 @@ final class RelationRows {
                                                                 ? "pg_proc"
                                                                 : "pg_class"))
                                         .set("refobjid", Oids.getRelationOid(objects.getCatalog(), name))
-                                        .set("deptype", name.equals(view.name()) ? "i" : "n"))
-                        : Stream.empty());
+                                        .set("deptype", name.equals(view.name()) ? "i" : "n"))));
     }
 
     static Stream<CatalogRow> listTables(CatalogObjects objects) {
