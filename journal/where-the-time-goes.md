@@ -261,3 +261,12 @@ times the p99, and the rack 1.37 and 1.29 times. Against the p99 of 6.8 s betwee
   probably because a report was lost. The rest of that close ended after about 9 s. Peers answer a keep-alive for a finished grant, but the coordinator sends none.
 - **The rack's death verdicts cost the leader its term.** Its steps took up to 190 ms, and the election 2 s. The other managers' steps took at most 70 ms. The cause was not found.
 - **Verdicts of packet loss** hit 7 to 23 workers in three of the six closes at scale 25, for seconds each. They fail no attempt, but in those closes 90 to 280 queued tickets returned a grant.
+
+## The third run
+
+### Questions
+
+1. Beside writers, and with a history that the fault harness's checker passes, what does the loss of a machine or of a rack with its disks cost at the peak, and what does the repair cost?
+   Does a machine's return still leave queries waiting for a minute? One machine has neither 400 workers' retries nor a real network's stale connections.
+2. With replicas chosen late, cheaper compression and fewer packets, does scale 4 take half of 0.5.0's time, and scale 25 at most 1.3 times its limit? What does the query history cost?
+3. How long does a restart of all workers take, a rack at a time, and does a statement fail?
