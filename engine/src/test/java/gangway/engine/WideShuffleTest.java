@@ -28,7 +28,7 @@ class WideShuffleTest {
         List<DataType> types = new ArrayList<>(TestRows.TYPES);
         types.addFirst(DataType.BIGINT);
 
-        assertRouting(new TestHost(mode), types, TestRows.drawRows(new Random(mode.ordinal()), types, 90_000, 3000));
+        assertRouting(new TestHost(mode), types, TestRows.drawRows(new Random(mode.driverCount), types, 90_000, 3000));
     }
 
     @Test
@@ -39,7 +39,7 @@ class WideShuffleTest {
         List<List<Object>> rows = TestRows.createRows(
                 200_000,
                 rowIndex -> TestRows.createRow(IntStream.range(0, types.size())
-                        .mapToObj(column -> (rowIndex / 5000 >> column) % 2 == 0
+                        .mapToObj(column -> ((rowIndex / 5000) >> column) % 2 == 0
                                 ? TestRows.drawValue(random, types.get(column), 500)
                                 : null)
                         .toArray()));

@@ -106,7 +106,7 @@ public final class SymbolEncoder {
                 pairMatches[pairCount++] = addSymbol(symbol, length);
             } else if (slots[slot + 1] == EMPTY_ENTRY) {
                 slots[slot] = symbol;
-                slots[slot + 1] = (addSymbol(symbol, length) << Byte.SIZE) | (Long.SIZE - Byte.SIZE * length);
+                slots[slot + 1] = ((long) addSymbol(symbol, length) << Byte.SIZE) | (Long.SIZE - 8L * length);
             }
         }
         for (int start = 0; start < shortMatches.length; start += BYTE_VALUE_COUNT) {

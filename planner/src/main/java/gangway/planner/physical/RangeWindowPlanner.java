@@ -230,13 +230,12 @@ final class RangeWindowPlanner {
                 divideCounts(
                         resolveOperator("-", derivePosition(WindowFunction.RANK), createNumber(1)),
                         raiseToOne(resolveOperator("-", addCarry(ROW_COUNT, ALL_ROWS), createNumber(1))));
-            case CUME_DIST -> {
-                yield divideCounts(
+            case CUME_DIST ->
+                divideCounts(
                         addEarlier(
                                 addBucketCall(new WindowCall.Aggregated(RangeBuckets.COUNT_ROWS, WindowFrame.DEFAULT)),
                                 ROW_COUNT),
                         addCarry(ROW_COUNT, ALL_ROWS));
-            }
             case NTILE -> deriveTile(operands.get(builtin.argumentColumns().getFirst()));
             case LAG,
                     LEAD,

@@ -28,9 +28,10 @@ final class PageDecompressor {
             new AtomicReferenceArray<>(OutputSymbolTables.MAX_TABLE_COUNT);
 
     static byte[] createTablePage(int tableIndex, SymbolTable table) {
-        ByteBuffer page = wrapPage(new byte[Integer.BYTES + 1 + SymbolTable.MAX_SERIALIZED_BYTES]);
+        byte[] bytes = new byte[Integer.BYTES + 1 + SymbolTable.MAX_SERIALIZED_BYTES];
+        ByteBuffer page = wrapPage(bytes);
         table.writeTo(page.putInt(TABLE_MARKER).put((byte) tableIndex));
-        return Arrays.copyOf(page.array(), page.position());
+        return Arrays.copyOf(bytes, page.position());
     }
 
     static boolean isTable(byte[] page) {
