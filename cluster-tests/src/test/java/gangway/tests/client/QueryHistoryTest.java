@@ -103,6 +103,29 @@ final class QueryHistoryTest {
     }
 
     @Test
+    void recordsTheActionsOfTheConsole() throws Exception {
+        for (String user : List.of("admin", "sales")) {
+            cluster.sendHttp(0, user, "PATCH", "/console/api/team?team=finance", "{\"weight\": 2}");
+        }
+        assertHistory(sales, "ALTER TEAM finance", "user_name, sqlstate", "admin|null", "sales|42501");
+    }
+
+    @Test
+    void statementsOfATransactionCountTowardItsTeamsMemory() throws Exception {
+        Map<String, String> environment = new HashMap<>(TestCluster.WITH_QUERY_HISTORY);
+        environment.put("GANGWAY_COORDINATOR_JAVA_OPTIONS", "-Xms128m -Xmx128m");
+        try (TestCluster other = TestCluster.startWithEnvironment(
+                        environment, "--managers", 1, "--coordinators", 1, "--workers", 1);
+                SqlClient client = new SqlClient(other.openConnection(0, "hoarder"))) {
+            client.execute("CREATE TABLE t (id int)", "BEGIN");
+            String[] grants = Collections.nCopies(3000, "GRANT SELECT ON t TO public /* " + "x".repeat(60_000) + " */")
+                    .toArray(String[]::new);
+            SqlClient.assertSqlState("53200", () -> client.execute(grants));
+            client.execute("ROLLBACK", "DROP TABLE t");
+        }
+    }
+
+    @Test
     void recordsNoPassword() throws Exception {
         admin.execute("CREATE USER secretive PASSWORD 'hunter2' TEAM sales");
         admin.assertError("42710", "CREATE USER secretive PASSWORD 'hunter2'");

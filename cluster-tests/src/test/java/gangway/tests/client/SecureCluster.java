@@ -18,13 +18,19 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One manager, one worker and one coordinator that have credentials, so that clients need TLS and a password. */
 final class SecureCluster implements AutoCloseable {
     final PortRange ports = PortRange.reserve();
     final Credentials credentials;
+
+    /** Further variables for the nodes that start later. */
+    final Map<String, String> environment = new HashMap<>();
+
     private final Path directory;
     final List<Process> processes = new ArrayList<>();
 
@@ -72,8 +78,9 @@ final class SecureCluster implements AutoCloseable {
                 "--port",
                 ports.getBasePort() + portOffset));
         arguments.addAll(List.of(options));
-        processes.add(GangwayCommand.prepareGangway(arguments.toArray())
-                .redirectErrorStream(true)
+        ProcessBuilder command = GangwayCommand.prepareGangway(arguments.toArray());
+        command.environment().putAll(environment);
+        processes.add(command.redirectErrorStream(true)
                 .redirectOutput(directory.resolve(name + ".log").toFile())
                 .start());
         return processes.getLast();

@@ -21,10 +21,13 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.OperationType;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
+import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,6 +35,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,14 +60,30 @@ final class SignOnServers implements AutoCloseable {
     private final PortRange ports = PortRange.reserve();
     private final Path passwordFile;
     private final Path keyFile;
+    private final Path trustFile;
     private Process provider;
 
-    SignOnServers(Path fileDirectory) throws Exception {
+    /** The LDAP server presents the certificate of {@code credentials}. */
+    SignOnServers(Path fileDirectory, Credentials credentials) throws Exception {
         passwordFile = Files.writeString(fileDirectory.resolve("ldap-password"), "search password\n");
         keyFile = Files.writeString(fileDirectory.resolve("issuer-key.json"), key.toJSONString());
+        trustFile = fileDirectory.resolve("trust.p12");
+        KeyStore trustStore = KeyStore.getInstance("PKCS12");
+        trustStore.load(null, null);
+        try (InputStream authority =
+                        Files.newInputStream(credentials.directory().resolve(Credentials.AUTHORITY_FILE));
+                OutputStream output = Files.newOutputStream(trustFile)) {
+            trustStore.setCertificateEntry(
+                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(authority));
+            trustStore.store(output, "public".toCharArray());
+        }
         InMemoryDirectoryServerConfig config = new InMemoryDirectoryServerConfig(BASE);
-        config.setListenerConfigs(InMemoryListenerConfig.createLDAPConfig(
-                "ldap", InetAddress.getLoopbackAddress(), ports.getBasePort(), null));
+        config.setListenerConfigs(InMemoryListenerConfig.createLDAPSConfig(
+                "ldaps",
+                InetAddress.getLoopbackAddress(),
+                ports.getBasePort(),
+                credentials.sslContext().getServerSocketFactory(),
+                null));
         config.addAdditionalBindCredentials(SEARCH_ACCOUNT, "search password");
         config.setAuthenticationRequiredOperationTypes(OperationType.SEARCH);
         config.addInMemoryOperationInterceptor(new InMemoryOperationInterceptor() {
@@ -188,10 +209,14 @@ final class SignOnServers implements AutoCloseable {
         return "uid=%s,%s".formatted(user, BASE);
     }
 
+    String getJavaOptions() {
+        return "-Djavax.net.ssl.trustStore=%s -Djavax.net.ssl.trustStorePassword=public".formatted(trustFile);
+    }
+
     List<Object> listCoordinatorOptions() {
         return List.of(
                 "--ldap-url",
-                "ldap://127.0.0.1:" + ports.getBasePort(),
+                "ldaps://127.0.0.1:" + ports.getBasePort(),
                 "--ldap-user-base",
                 BASE,
                 "--ldap-group-base",

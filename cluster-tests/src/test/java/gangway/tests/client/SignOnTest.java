@@ -3,7 +3,6 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -46,12 +45,14 @@ final class SignOnTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        servers = new SignOnServers(directory);
-        servers.addUser("ana", "fin-analysts", "cafeteria");
         cluster = new SecureCluster(directory);
-        admin = cluster.startNodes(Iterables.toArray(
-                Iterables.concat(servers.listCoordinatorOptions(), List.of("--query-history-retention", "1 day")),
-                Object.class));
+        servers = new SignOnServers(directory, cluster.credentials);
+        servers.addUser("ana", "fin-analysts", "cafeteria");
+        cluster.environment.put(
+                "GANGWAY_JAVA_OPTIONS",
+                servers.getJavaOptions() + " " + System.getenv().getOrDefault("GANGWAY_JAVA_OPTIONS", ""));
+        cluster.environment.putAll(TestCluster.WITH_QUERY_HISTORY);
+        admin = cluster.startNodes(servers.listCoordinatorOptions().toArray());
         admin.execute(
                 "CREATE TEAM finance",
                 "CREATE TEAM sales",

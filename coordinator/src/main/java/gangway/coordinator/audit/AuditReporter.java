@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this coordinator's reports of statements and logins to the managers, most of them in batches. Thread-safe. */
@@ -96,6 +97,32 @@ public final class AuditReporter {
                         List.of()));
     }
 
+    /** Runs {@code action}, an HTTP request that does what the statement {@code sql} would, and records it as that statement. */
+    public <T> T recordAction(Identity identity, InetAddress clientAddress, String sql, Supplier<T> action) {
+        if (!isEnabled) {
+            return action.get();
+        }
+        StatementDetails details = new StatementDetails(
+                allocateKey(),
+                identity.toActor(clientAddress),
+                "http",
+                0,
+                System.currentTimeMillis(),
+                RecordedText.truncateText(sql),
+                List.of(),
+                List.of());
+        sendReport(new StatementReport(details.key(), details, null));
+        SqlError error = null;
+        try {
+            return action.get();
+        } catch (RuntimeException exception) {
+            error = SqlError.fromThrowable(exception);
+            throw exception;
+        } finally {
+            sendReport(new StatementReport(details.key(), details, new StatementReport.End(error, null, 1)));
+        }
+    }
+
     /** Records that a result of {@link #describeRequest} got no ticket. */
     public void reportRefusal(QueryRequest request, SqlError error) {
         StatementDetails details = request.details();
@@ -112,9 +139,7 @@ public final class AuditReporter {
         if (isEnabled) {
             Login login =
                     new Login(actor, System.currentTimeMillis(), method, failure == null ? null : failure.getCode(), 1);
-            if (logins.addLogin(login, authenticatesEachRequest) && failure == null) {
-                flushReports();
-            }
+            logins.addLogin(login, authenticatesEachRequest);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.control.audit.Actor;
 import gangway.control.audit.Login;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class LoginSampler {
     private final List<Login> rows = new ArrayList<>();
 
     /** Returns whether {@code login} gets a row of its own. */
+    @CanIgnoreReturnValue
     synchronized boolean addLogin(Login login, boolean authenticatesEachRequest) {
         long nowMillis = login.timeMillis();
         boolean hasSucceeded = login.sqlState() == null;

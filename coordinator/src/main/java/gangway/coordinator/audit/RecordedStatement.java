@@ -1,5 +1,6 @@
 package gangway.coordinator.audit;
 
+import gangway.columnar.Values;
 import gangway.control.audit.StatementDetails;
 import gangway.coordinator.security.Identity;
 import java.util.Set;
@@ -49,6 +50,10 @@ final class RecordedStatement {
         this.sql = sql;
         this.isParsed = isParsed;
         this.savepointId = savepointId;
+    }
+
+    long estimateBytes() {
+        return 512 + Values.estimateVariableBytes(sql);
     }
 
     boolean isExecuted() {

@@ -13,6 +13,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.plan.catalog.QualifiedName;
@@ -41,6 +42,7 @@ public final class StatementRecorder {
     /** From this number of held statements, buffered inserts share a record even if their texts differ. */
     private static final int MAX_SEPARATE_INSERT_COUNT = 32;
 
+    private static final long MAX_UNCOUNTED_BYTES = 256 << 10;
     private static final String INSERT_TAG_PREFIX = "INSERT 0 ";
     private static final SqlError ROLLED_BACK =
             new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back");
@@ -55,11 +57,14 @@ public final class StatementRecorder {
 
     private final Map<String, RecordedStatement> unflushedBatches = new HashMap<>();
     private volatile @Nullable RecordedStatement current;
+    private final SessionMemory.Allocation allocation;
+    private long heldBytes;
 
     /** The recorder does nothing if {@code clientAddress} is null. */
     public StatementRecorder(AuditReporter reporter, SessionState session, @Nullable InetAddress clientAddress) {
         this.reporter = reporter;
         this.session = session;
+        allocation = session.getMemory().openAllocation();
         this.clientAddress = reporter.isEnabled() ? clientAddress : null;
     }
 
@@ -83,10 +88,12 @@ public final class StatementRecorder {
         }
     }
 
-    /** Reports the start of the current statement, so that the history has it even if the coordinator is lost while it runs. */
+    /** Reports the start of the current statement, so that the history has it even if the coordinator is lost while it runs. Throws 53200 if
+     * the held statements exceed the team's memory. Only such statements need that check, because the managers limit those with tickets. */
     public void markSensitive() {
         RecordedStatement statement = current;
         if (statement != null && !statement.isSensitive) {
+            allocation.resize(Math.max(0, heldBytes - MAX_UNCOUNTED_BYTES));
             statement.isSensitive = true;
             statement.sentDetails = describeStatement(statement);
             reporter.sendReport(new StatementReport(statement.key, statement.sentDetails, null));
@@ -243,10 +250,15 @@ public final class StatementRecorder {
         if (!statement.isTransactional) {
             reportEnd(statement, statement.isExecuted() ? null : ROLLED_BACK, statement.isSensitive);
         } else if (statement.bufferedRowCount == null || statement.tablesWritten.size() != 1) {
-            heldStatements.add(statement);
+            holdStatement(statement);
         } else {
             holdInsert(statement, statement.bufferedRowCount);
         }
+    }
+
+    private void holdStatement(RecordedStatement statement) {
+        heldStatements.add(statement);
+        heldBytes += statement.estimateBytes();
     }
 
     private void holdInsert(RecordedStatement insert, long rowCount) {
@@ -262,7 +274,7 @@ public final class StatementRecorder {
             batch.bufferedRowCount = requireNonNull(batch.bufferedRowCount) + rowCount;
         } else {
             batch = insert;
-            heldStatements.add(batch);
+            holdStatement(batch);
             latestBatches.put(table, batch);
         }
         if (rowCount > 0 && !insert.hasTicket) {
@@ -305,6 +317,8 @@ public final class StatementRecorder {
         unflushedBatches.clear();
         while (!heldStatements.isEmpty() && heldStatements.getLast().savepointId >= firstSavepointId) {
             RecordedStatement statement = heldStatements.removeLast();
+            heldBytes -= statement.estimateBytes();
+            allocation.close();
             reportEnd(statement, statement.isInCommit ? commitError : ROLLED_BACK, /* awaitsManagers= */ false);
         }
     }
@@ -335,6 +349,8 @@ public final class StatementRecorder {
             }
         }
         heldStatements.clear();
+        heldBytes = 0;
+        allocation.close();
         latestBatches.clear();
         unflushedBatches.clear();
     }

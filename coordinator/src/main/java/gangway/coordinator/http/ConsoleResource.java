@@ -120,18 +120,29 @@ final class ConsoleResource {
                 .putPOJO("profile", showsProfile ? profile : null);
     }
 
-    /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */
     private Team alterTeam(Exchange exchange, Identity identity) {
+        String name = exchange.requireParameter("team").text();
+        // The body is read without a transfer permit, which only an administrator is trusted with.
+        JsonNode fields = identity.isAdministrator() ? exchange.readJson() : Exchange.MAPPER.createObjectNode();
+        String sql = "ALTER TEAM " + name + " " + fields;
+        return queries.getAuditReporter()
+                .recordAction(
+                        identity,
+                        exchange.getClientAddress(),
+                        sql,
+                        () -> commitTeamChange(identity, name, fields, sql));
+    }
+
+    /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */
+    private Team commitTeamChange(Identity identity, String name, JsonNode fields, String sql) {
         if (!identity.isAdministrator()) {
             throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be an administrator to alter a team");
         }
-        String name = exchange.requireParameter("team").text();
         Catalog before = controlPlane.getCatalog();
         List<CatalogChange> changes = new ArrayList<>(
                 new Preconditions(new AccessControl(identity, before, !authenticator.isPasswordRequired()), before)
                         .toList());
-        JsonNode fields = exchange.readJson();
-        StatementAuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
+        StatementAuditLog.logStatement(identity, sql);
         changes.addAll(parseTeamChanges(name, fields));
         CompletableFuture<Catalog> commit = controlPlane.commitTransaction(changes, List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is

@@ -116,17 +116,25 @@ final class TicketResource {
     /** Replies with the ticket, whose state shows whether it had already finished. */
     void cancelTicket(Exchange exchange, Identity identity, long ticketId) throws IOException {
         requireTicket(ticketId, identity);
-        ClusterReader.awaitReply(queries.getControlPlane().cancelTicket(ticketId, CANCELLED));
+        var _ = queries.getAuditReporter()
+                .recordAction(
+                        identity,
+                        exchange.getClientAddress(),
+                        "CANCEL TICKET " + ticketId,
+                        () -> ClusterReader.awaitReply(queries.getControlPlane().cancelTicket(ticketId, CANCELLED)));
         sendTicket(exchange, identity, ticketId);
     }
 
     void alterTicket(Exchange exchange, Identity identity, long ticketId) throws IOException {
         Priority priority = callWithTransferPermit(identity, () -> SubmissionParser.parseChange(exchange));
         requireTicket(ticketId, identity);
-        new TicketChanges(queries.getControlPlane(), identity, ClusterReader::awaitReply)
-                .setPriority(ticketId, priority);
-        StatementAuditLog.logStatement(
-                identity, "ALTER TICKET %s SET (priority = '%s')".formatted(ticketId, priority.getSqlName()));
+        String sql = "ALTER TICKET %s SET (priority = '%s')".formatted(ticketId, priority.getSqlName());
+        var _ = queries.getAuditReporter().recordAction(identity, exchange.getClientAddress(), sql, () -> {
+            new TicketChanges(queries.getControlPlane(), identity, ClusterReader::awaitReply)
+                    .setPriority(ticketId, priority);
+            return priority;
+        });
+        StatementAuditLog.logStatement(identity, sql);
         sendTicket(exchange, identity, ticketId);
     }
 

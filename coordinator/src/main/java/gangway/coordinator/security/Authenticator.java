@@ -76,7 +76,8 @@ public final class Authenticator {
      */
     public Identity authenticate(String userName, String password, InetAddress clientAddress, boolean isRequest) {
         LoginAttempt attempt = new LoginAttempt(userName, clientAddress, isRequest);
-        if (needsProvider(userName) && providers.isToken(password)) {
+        boolean isExternal = needsProvider(userName);
+        if (isExternal && providers.isToken(password)) {
             return recordLogin(attempt, "oidc", () -> {
                 ExternalIdentity external = requireNonNull(providers.tokens()).verifyToken(password);
                 if (!external.userName().equals(userName)) {
@@ -88,7 +89,7 @@ public final class Authenticator {
             });
         }
         LdapDirectory directory = providers.directory();
-        if (directory != null && needsProvider(userName)) {
+        if (isExternal && directory != null) {
             return recordLogin(attempt, "ldap", () -> {
                 checkUserName(userName);
                 return signOn(passwords.limitAttempt(

@@ -24,7 +24,7 @@ final class LoginSamplerTest {
     void floodOfUnknownNamesAddsFewRowsAndHidesNoOtherLogin() {
         List<Login> rows = new ArrayList<>();
         for (long timeMillis = 1; timeMillis <= DAY_MILLIS; timeMillis += 100) {
-            var _ = sampler.addLogin(createLogin("", "guess" + timeMillis, timeMillis, "28P01"), false);
+            sampler.addLogin(createLogin("", "guess" + timeMillis, timeMillis, "28P01"), false);
             rows.addAll(sampler.drainLogins(timeMillis));
         }
         assertThat(sampler.addLogin(createLogin("finance", "ana", DAY_MILLIS, "28P01"), false))
