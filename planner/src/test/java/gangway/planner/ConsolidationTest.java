@@ -2,10 +2,14 @@ package gangway.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +41,21 @@ class ConsolidationTest {
                         .flatMapToInt(scan -> Arrays.stream(scan.shards())))
                 .hasSize(16)
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest(name = "workerCount={0}")
+    @CsvSource({"4, 3", "8, 4"})
+    void scansWideRowsOnceIfTheirJoinMayRunOnOneWorker(int workerCount, int expectedScanCount) throws IOException {
+        FakeCatalog catalog = FullClose.createCatalog(workerCount, 1, /* spreadsHotKeys= */ false);
+        String sql = Iterables.find(
+                        FullClose.readQueries(), query -> query.sql().contains("NOT EXISTS (SELECT 1 FROM scan_events"))
+                .sql();
+
+        DistributedPlan plan = planQuery(catalog, sql, Set.of(), _ -> 0);
+
+        assertThat(plan.stages().stream()
+                        .flatMap(stage -> PlanNodes.findNodes(stage.root(), PlanNode.TableScan.class).stream()))
+                .hasSize(expectedScanCount);
     }
 
     @Test

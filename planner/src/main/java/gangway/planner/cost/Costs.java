@@ -17,6 +17,12 @@ public final class Costs {
     /** The most work that a task gets in order to save other tasks. A query may outlast the load that justified it. */
     public static final double MAX_COMBINED_WORK = 250_000_000;
 
+    /** The greatest size of the exchanges that a busy cluster removes, which bounds the state that one worker takes over from the others. */
+    public static final double MAX_CONSOLIDATED_BYTES = 512 << 20;
+
+    /** In a larger cluster, no worker holds half of a table with three replicas. */
+    private static final int MAX_CONSOLIDATING_WORKER_COUNT = 6;
+
     /** The work of a stream with one message, on both sides and with TLS. See journal/wide-exchanges.md. */
     private static final double STREAM_WORK = 200_000;
 
@@ -64,6 +70,11 @@ public final class Costs {
     private static final double CACHED_ENTRY_COUNT = 100_000;
 
     private Costs() {}
+
+    /** Returns whether a busy cluster would probably run both sides of an exchange on one worker. See journal/consolidated-plans.md. */
+    public static boolean isLikelyConsolidated(double byteCount, int workerCount) {
+        return workerCount <= MAX_CONSOLIDATING_WORKER_COUNT && 2 * byteCount <= MAX_CONSOLIDATED_BYTES;
+    }
 
     /** Returns the cost of {@code work}, of which the busiest task does the fraction {@code busiestShare}. */
     public static double weighWork(double work, double busiestShare) {

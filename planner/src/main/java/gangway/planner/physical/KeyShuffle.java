@@ -45,6 +45,9 @@ record KeyShuffle(Subplan rows, BoundScan scan, List<ColumnReference> keyColumns
                 || !(rows.node() instanceof Project(TableScan node, List<Expression> outputs))
                 || !outputs.stream().allMatch(ColumnReference.class::isInstance)
                 || rows.locality().taskCount() == 1
+                // On one worker, the second scan and join would only double the work.
+                || Costs.isLikelyConsolidated(
+                        rows.rowCount() * rows.getRowBytes(), rows.context().getWorkerCount())
                 || condition.getExpressions().stream().anyMatch(FunctionRegistry::isVolatile)) {
             return null;
         }

@@ -39,9 +39,6 @@ final class PlanConsolidator {
     /** The greatest work for each core of the chosen worker. A query may outlast the load that justified it. */
     private static final double MAX_WORK_PER_CORE = 2 * Costs.MAX_COMBINED_WORK;
 
-    /** The greatest size of the removed exchanges, which bounds the state that one worker takes over from the others. */
-    private static final double MAX_EXCHANGE_BYTES = 512 << 20;
-
     /** {@code stageIds} of {@code plan} must have one task, on {@code worker}. */
     record Consolidation(BoundPlan plan, BitSet stageIds, int worker) {}
 
@@ -110,7 +107,7 @@ final class PlanConsolidator {
                         .forEach(scan -> movedScans.add(plan.scans().get(scan.scanId())));
             }
         }
-        return exchangeWork >= minWork && exchangeBytes <= MAX_EXCHANGE_BYTES;
+        return exchangeWork >= minWork && exchangeBytes <= Costs.MAX_CONSOLIDATED_BYTES;
     }
 
     /** A concatenation cannot spill, so the results of several workers may not fit in the memory of one. */
