@@ -13,11 +13,17 @@ final class DistinctValues implements GroupedValues {
 
     private static final int MAX_NUMBERED_INTEGER_COUNT = 1 << 16;
 
+    /** Up to this many strings, a table that most rows hit still costs less than logs of all rows. */
+    private static final int MAX_REPEATED_TEXT_COUNT = 1 << 17;
+
     /** A log has a copy of a string for each of its groups, of which grouping sets give it several. */
     private static final int MAX_LOGGED_ENTRIES_PER_TEXT = 2;
 
     private final List<DataType> types;
     private GroupedValues entries;
+
+    /** Whether the strings have turned out to be few, although the first rows repeated none. */
+    private boolean hasFewRepeatedTexts;
 
     DistinctValues(List<DataType> types) {
         this.types = types;
@@ -33,7 +39,9 @@ final class DistinctValues implements GroupedValues {
             entries.addValues(groups, columns, rowCount);
         }
         if (entries instanceof UniqueTexts texts && !texts.areMostUnique()) {
-            moveEntries(new PartitionedTexts());
+            hasFewRepeatedTexts = texts.estimateDistinctCount() <= MAX_REPEATED_TEXT_COUNT;
+            entries = hasFewRepeatedTexts ? new ValueBitmap(types) : new PartitionedTexts();
+            texts.readRows(this);
         }
     }
 
@@ -42,11 +50,13 @@ final class DistinctValues implements GroupedValues {
         int valueCount = entries.getNumberedValueCount();
         if ((willGrowLarge || valueCount > MAX_NUMBERED_INTEGER_COUNT) && PartitionedCodes.areOwnCodes(types)) {
             moveEntries(new PartitionedCodes(types));
-        } else if ((willGrowLarge || valueCount > MAX_NUMBERED_TEXT_COUNT)
+        } else if ((hasFewRepeatedTexts
+                        ? valueCount > 3 * MAX_REPEATED_TEXT_COUNT / 2
+                        : willGrowLarge || valueCount > MAX_NUMBERED_TEXT_COUNT)
                 && entries.getEntryCount() < (long) MAX_LOGGED_ENTRIES_PER_TEXT * valueCount
                 && types.size() == 1
                 && types.getFirst().getRepresentation() == TypeKind.Representation.TEXT) {
-            moveEntries(willGrowLarge ? new UniqueTexts() : new PartitionedTexts());
+            moveEntries(willGrowLarge && !hasFewRepeatedTexts ? new UniqueTexts() : new PartitionedTexts());
         }
     }
 

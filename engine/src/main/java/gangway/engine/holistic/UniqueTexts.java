@@ -71,6 +71,11 @@ final class UniqueTexts implements GroupedValues {
         return areMostUnique;
     }
 
+    /** Estimates the number of distinct pairs of a group and a string. */
+    long estimateDistinctCount() {
+        return sampler.estimateDistinctCount();
+    }
+
     /** Takes over the entries of {@code other}, which must not be used again. {@code groupMap} translates their groups. */
     void absorbChunks(UniqueTexts other, int[] groupMap) {
         for (Chunk chunk : other.chunks) {
