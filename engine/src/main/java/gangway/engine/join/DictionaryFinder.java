@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import static gangway.engine.key.TextKeyEncoder.NOT_CACHED;
+
 import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -7,6 +9,7 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.key.KeyFinder;
+import gangway.engine.key.TextKeyEncoder;
 import java.util.Arrays;
 
 /** Looks up each entry of a text key's dictionary once, for the first row that uses it. Confined to one driver. */
@@ -16,8 +19,6 @@ final class DictionaryFinder implements KeyFinder {
 
     /** Clearing the ids of this many entries costs less than one lookup. */
     private static final int MAX_ENTRIES_PER_ROW = 32;
-
-    private static final int NOT_CACHED = -2;
 
     private final KeyFinder finder;
     private long dictionaryId = Dictionary.NO_ID;
@@ -46,13 +47,7 @@ final class DictionaryFinder implements KeyFinder {
         if (uncachedCount == 0) {
             return;
         }
-        int entryCount = 0;
-        for (int index = 0; index < uncachedCount; index++) {
-            int entry = newEntries[index];
-            newEntries[entryCount] = entry;
-            entryCount += ~idByEntry[entry]; // 1 for the first row of an entry, and then 0.
-            idByEntry[entry] = -1;
-        }
+        int entryCount = TextKeyEncoder.removeRepeatedEntries(idByEntry, newEntries, uncachedCount);
         finder.findKeys(new Vector[] {new DictionaryVector(newEntries, current, null)}, entryCount, ids);
         for (int index = 0; index < entryCount; index++) {
             idByEntry[newEntries[index]] = ids[index];

@@ -4,11 +4,13 @@ import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextHasher;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
+import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.vector.Selections;
 import gangway.engine.vector.TextVectors;
 import java.util.Arrays;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct strings from 0, and hashes each entry of an input dictionary at most once. */
 public final class TextKeyEncoder implements KeyEncoder {
-    private static final int NOT_CACHED = -2;
+    /** In an array by dictionary entry, marks an entry that has not been looked up. */
+    public static final int NOT_CACHED = -2;
     /** Clearing this many cache elements costs less than hashing one string. */
     private static final int MAX_ENTRIES_PER_ROW = 64;
 
@@ -27,6 +30,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     private int[] hashes = {};
     private int[] matches = {};
     private int[] newEntries = {};
+    private int[] rowCodes = {};
     private long inputDictionaryId = Dictionary.NO_ID;
     private long inputDictionaryRowCount;
     private boolean isCacheValid;
@@ -139,34 +143,32 @@ public final class TextKeyEncoder implements KeyEncoder {
             Codes.widenCodes(entryIndexes, 0, rowCount, codes);
             return;
         }
-        if (gatherCodes(codeByEntry, entryIndexes, rowCount, codes) >= 0) {
-            return;
-        }
+        rowCodes = Buffers.ensureCapacity(rowCodes, rowCount);
         newEntries = Buffers.ensureCapacity(newEntries, rowCount);
-        int newEntryCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int entryIndex = entryIndexes[rowIndex];
-            if (codeByEntry[entryIndex] == NOT_CACHED) {
-                codeByEntry[entryIndex] = 0; // Any other value keeps the entry from being listed twice.
-                newEntries[newEntryCount++] = entryIndex;
+        Gatherer.gatherInts(codeByEntry, entryIndexes, 0, rowCount, rowCodes, 0);
+        int uncachedCount =
+                SelectionLoops.selectBetween(rowCodes, entryIndexes, rowCount, NOT_CACHED, NOT_CACHED, newEntries, 0);
+        if (uncachedCount > 0) {
+            int entryCount = removeRepeatedEntries(codeByEntry, newEntries, uncachedCount);
+            encodeStrings(entries, newEntries, entryCount);
+            for (int index = 0; index < entryCount; index++) {
+                codeByEntry[newEntries[index]] = (int) codes[index];
             }
+            Gatherer.gatherInts(codeByEntry, entryIndexes, 0, rowCount, rowCodes, 0);
         }
-        encodeStrings(entries, newEntries, newEntryCount);
-        for (int index = 0; index < newEntryCount; index++) {
-            codeByEntry[newEntries[index]] = (int) codes[index];
-        }
-        gatherCodes(codeByEntry, entryIndexes, rowCount, codes);
+        Codes.widenCodes(rowCodes, 0, rowCount, codes);
     }
 
-    /** Returns the bitwise OR of the gathered codes. */
-    private static int gatherCodes(int[] codeByEntry, int[] entryIndexes, int rowCount, long[] codes) {
-        int allBits = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int code = codeByEntry[entryIndexes[rowIndex]];
-            codes[rowIndex] = code;
-            allBits |= code;
+    /** Keeps the first of equal {@code entries}, whose elements of {@code codeByEntry} change from {@link #NOT_CACHED} to -1. Returns their count. */
+    public static int removeRepeatedEntries(int[] codeByEntry, int[] entries, int count) {
+        int entryCount = 0;
+        for (int index = 0; index < count; index++) {
+            int entry = entries[index];
+            entries[entryCount] = entry;
+            entryCount += ~codeByEntry[entry]; // 1 for the first row of an entry, and then 0.
+            codeByEntry[entry] = -1;
         }
-        return allBits;
+        return entryCount;
     }
 
     /** Writes the codes of the first {@code count} {@code rowIndexes} to {@link #codes}. */
