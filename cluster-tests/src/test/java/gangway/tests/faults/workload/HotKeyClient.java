@@ -6,7 +6,11 @@ import com.google.common.collect.PeekingIterator;
 import gangway.tests.faults.history.Call;
 import gangway.tests.faults.history.Event.Query;
 import gangway.tests.faults.history.HistoryFile;
+import gangway.tests.faults.workload.SqlSession.Reply;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Changes the spread column's values and the layout of a table with a hot key, and checks that every row is in the shard
@@ -35,10 +39,13 @@ final class HotKeyClient {
             "spread_by = 'page'",
             "shards = 6");
 
+    private static final Set<String> SPREAD_COLUMNS = Set.of("page", "slot");
+
     private final HistoryFile history;
     private final AdministrationClients administration;
     private final PeekingIterator<String> changes =
             Iterators.peekingIterator(Iterators.cycle(Lists.transform(OPTIONS, "visits SET (%s)"::formatted)));
+    private final Set<String> joinedSpreadColumns = new HashSet<>();
     private boolean hasTable;
     private int stepCount;
 
@@ -53,12 +60,34 @@ final class HotKeyClient {
             return;
         }
         runWrite(session, "UPDATE visits SET page = -page WHERE slot % 50 = " + stepCount++ % 50);
-        administration.verifyValue(session, "HOT_KEY_JOIN", MATCH_SQL, ROW_COUNT);
-        if (!session.queryRows("SELECT 1 FROM gangway.hot_keys WHERE table_name = 'visits'", _ -> 0)
-                .value()
-                .isEmpty()) {
+        List<String> columnsBefore = readSpreadColumns(session).value();
+        Reply<List<Long>> matches = session.queryRows(MATCH_SQL, row -> row.getLong(1));
+        history.appendEvent(Query.compareAnswers(matches.call(), "HOT_KEY_JOIN", List.of(ROW_COUNT), matches.value()));
+        List<String> columns = readSpreadColumns(session).value();
+        if (!columns.isEmpty()) {
+            if (matches.call().hasSucceeded() && columns.equals(columnsBefore)) {
+                joinedSpreadColumns.addAll(columns);
+            }
             administration.changeLayout(session, changes);
         }
+    }
+
+    /** Requires a join while the hot key was spread by each of the two columns. It takes further steps if faults have prevented that. */
+    void verifySpreading(SqlSession session, Duration timeout) throws InterruptedException {
+        long deadlineMillis = System.currentTimeMillis() + timeout.toMillis();
+        while (!joinedSpreadColumns.equals(SPREAD_COLUMNS) && System.currentTimeMillis() < deadlineMillis) {
+            runStep(session);
+            Thread.sleep(1000);
+        }
+        history.appendEvent(Query.compareAnswers(
+                readSpreadColumns(session).call(), "HOT_KEY_SPREAD_COLUMNS", SPREAD_COLUMNS, joinedSpreadColumns));
+    }
+
+    /** Returns no column unless the hot key is in several shards. */
+    private static Reply<List<String>> readSpreadColumns(SqlSession session) {
+        return session.queryRows(
+                "SELECT spread_column FROM gangway.hot_keys WHERE table_name = 'visits' AND key = '0' AND shard_count > 1",
+                row -> row.getString(1));
     }
 
     private boolean runWrite(SqlSession session, String sql) {

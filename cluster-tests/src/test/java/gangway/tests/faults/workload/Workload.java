@@ -68,6 +68,7 @@ public final class Workload implements AutoCloseable {
     private final List<Client> extraClients = new ArrayList<>();
     private List<String> teams = List.of();
     private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS;
+    private HotKeyClient hotKeys;
     private volatile boolean isStopping;
 
     /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
@@ -115,8 +116,8 @@ public final class Workload implements AutoCloseable {
                     1000,
                     session -> administration.changeLayout(session, cycle)));
         }
-        extraClients.add(new Client(
-                "admin", endpoints::drawCoordinatorIndex, 1000, new HotKeyClient(history, administration)::runStep));
+        hotKeys = new HotKeyClient(history, administration);
+        extraClients.add(new Client("admin", endpoints::drawCoordinatorIndex, 1000, hotKeys::runStep));
     }
 
     /** Adds a team that exhausts the memory of coordinators and workers. It precedes {@link #startClients}. */
@@ -180,6 +181,9 @@ public final class Workload implements AutoCloseable {
         claims.verifyClaims(adminSession);
         reads.readWorkerCounters(adminSession, teams);
         administration.verifyCompaction(adminSession);
+        if (hotKeys != null) {
+            hotKeys.verifySpreading(adminSession, RECOVERY_TIMEOUT);
+        }
         administration.verifyQueryHistory(adminSession);
         trace.stream()
                 .collect(groupingBy(TraceQuery::templateName))
