@@ -305,10 +305,11 @@ test("hides other teams' tickets and refuses their changes", async () => {
 
 test("names the other team that holds the threads, without a link to its ticket", async () => {
   const sql = "SELECT pg_sleep(600) FROM parcels";
+  const capacity = Number(process.env.THREAD_CAPACITY);
   const ticketIds = [await submitQuery("bulk", sql)];
   try {
-    await sendRequest("admin", "PATCH", "/console/api/team?team=bulk", { thread_limit: 256 });
-    for (const team of [...Array(256).fill("bulk"), "billing", "billing"]) {
+    await sendRequest("admin", "PATCH", "/console/api/team?team=bulk", { thread_limit: capacity });
+    for (const team of [...Array(capacity).fill("bulk"), "billing", "billing"]) {
       ticketIds.push(await submitQuery(team, sql));
     }
     const page = await openConsole("queries?state=queued&text=billing");

@@ -133,21 +133,24 @@ class HotKeyTest extends ClientTestBase {
     @Test
     void spreadsOnlyByColumnsOfEveryEnforcedKey() throws SQLException {
         client.execute(
-                "CREATE TABLE trips WITH (shards = 7, spread_by = 'leg') DISTRIBUTED BY (account) AS SELECT n AS id, -n AS leg, coalesce(%s, 0) AS account FROM generate_series(1, 220000) n"
+                "CREATE TABLE journeys WITH (shards = 7, spread_by = 'leg') DISTRIBUTED BY (account) AS SELECT n AS id, -n AS leg, coalesce(%s, 0) AS account FROM generate_series(1, 220000) n"
                         .formatted(ACCOUNT_SQL));
-        String columnSql = "SELECT DISTINCT spread_column FROM gangway.hot_keys WHERE table_name = 'trips'";
+        String columnSql = "SELECT DISTINCT spread_column FROM gangway.hot_keys WHERE table_name = 'journeys'";
         client.waitForRows(columnSql, "leg");
-        client.assertError("0A000", "ALTER TABLE trips ADD PRIMARY KEY (account, id)");
+        client.assertError("0A000", "ALTER TABLE journeys ADD PRIMARY KEY (account, id)");
 
-        client.execute("ALTER TABLE trips SET (spread_by = 'id')", "ALTER TABLE trips ADD PRIMARY KEY (account, id)");
+        client.execute(
+                "ALTER TABLE journeys SET (spread_by = 'id')", "ALTER TABLE journeys ADD PRIMARY KEY (account, id)");
 
         client.assertRows(columnSql, "id");
-        client.assertError("0A000", "ALTER TABLE trips SET (spread_by = 'leg')");
-        client.assertError("23505", "INSERT INTO trips VALUES (10, 0, 7)");
+        client.assertError("0A000", "ALTER TABLE journeys SET (spread_by = 'leg')");
+        client.assertError("23505", "INSERT INTO journeys VALUES (10, 0, 7)");
         client.execute(
-                "INSERT INTO trips SELECT n, 0, 7 FROM generate_series(10, 1000, 10) n ON CONFLICT (account, id) DO UPDATE SET leg = 0");
-        client.assertRows("SELECT count(*), count(*) FILTER (WHERE leg = 0) FROM trips", "220000|100");
-        client.assertRows("SELECT leg FROM trips WHERE account = 7 AND id = 500", "0");
+                "INSERT INTO journeys SELECT n, 0, 7 FROM generate_series(10, 1000, 10) n ON CONFLICT (account, id) DO UPDATE SET leg = 0");
+        client.assertRows("SELECT count(*), count(*) FILTER (WHERE leg = 0) FROM journeys", "220000|100");
+        client.assertRows("SELECT leg FROM journeys WHERE account = 7 AND id = 500", "0");
+        // Another test's table of seven shards would take over this one's hot keys.
+        client.execute("DROP TABLE journeys");
     }
 
     @Test

@@ -21,7 +21,12 @@ class MonitoringTest extends ClientTestBase {
                 "CREATE USER damages_head TEAM damages SUPERUSER");
         BrowserTests.assertPasses(
                 "console.test.js",
-                Map.of("CLUSTER_DIRECTORY", cluster.getDirectory().toString()));
+                Map.of(
+                        "CLUSTER_DIRECTORY",
+                        cluster.getDirectory().toString(),
+                        "THREAD_CAPACITY",
+                        client.queryRows("SELECT min(thread_capacity) FROM gangway.workers")
+                                .getFirst()));
     }
 
     @Test
