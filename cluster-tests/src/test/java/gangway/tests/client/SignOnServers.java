@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import java.util.concurrent.Semaphore;
+
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.nimbusds.jose.JOSEException;
@@ -53,10 +55,10 @@ final class SignOnServers implements AutoCloseable {
     final InMemoryDirectoryServer directory;
     final RSAKey key = createKey();
 
-    /** The number of searches that the LDAP server has received. Each waits while {@link #searchGate} is locked. */
+    /** The number of searches that the LDAP server has received. Each waits while {@link #searchGate} has no permit. */
     final AtomicInteger searchCount = new AtomicInteger();
 
-    final ReentrantReadWriteLock searchGate = new ReentrantReadWriteLock();
+    final Semaphore searchGate = new Semaphore(1);
     private final PortRange ports = PortRange.reserve();
     private final Path passwordFile;
     private final Path keyFile;
@@ -90,11 +92,11 @@ final class SignOnServers implements AutoCloseable {
             @Override
             public void processSearchRequest(InMemoryInterceptedSearchRequest request) {
                 searchCount.incrementAndGet();
-                searchGate.readLock().lock();
-                searchGate.readLock().unlock();
+                searchGate.acquireUninterruptibly();
+searchGate.release();
             }
 
-            /** Like some real servers, it takes an empty password for a successful anonymous bind. */
+            // Like some real servers, it takes an empty password for a successful anonymous bind.
             @Override
             public void processSimpleBindRequest(InMemoryInterceptedSimpleBindRequest request) {
                 if (request.getRequest().getPassword().getValueLength() == 0) {

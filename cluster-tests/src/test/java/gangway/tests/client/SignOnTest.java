@@ -219,7 +219,7 @@ final class SignOnTest {
     void hungDirectoryRefusesOnlyItsOwnLogins() throws Exception {
         servers.addUser("joe", "sellers");
         try (SqlClient open = connect("joe", PASSWORD)) {
-            servers.searchGate.writeLock().lock();
+            servers.searchGate.acquire();
             try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
                 List<Future<?>> logins = IntStream.range(0, 50)
                         .<Future<?>>mapToObj(
@@ -232,7 +232,7 @@ final class SignOnTest {
                     login.get();
                 }
             } finally {
-                servers.searchGate.writeLock().unlock();
+                servers.searchGate.release();
             }
         }
         TestCluster.waitUntilAsserted(() -> assertThatNoException()
