@@ -1,7 +1,5 @@
 package gangway.tests.client;
 
-import java.util.concurrent.Semaphore;
-
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.nimbusds.jose.JOSEException;
@@ -41,8 +39,8 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An LDAP server and an OpenID Connect provider on loopback. */
@@ -93,7 +91,7 @@ final class SignOnServers implements AutoCloseable {
             public void processSearchRequest(InMemoryInterceptedSearchRequest request) {
                 searchCount.incrementAndGet();
                 searchGate.acquireUninterruptibly();
-searchGate.release();
+                searchGate.release();
             }
 
             // Like some real servers, it takes an empty password for a successful anonymous bind.
