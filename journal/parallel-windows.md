@@ -25,14 +25,40 @@ were still compiling. Answers were identical.
 The plan applies if the largest partition has a million rows, 200,000 for each core of a worker, and the rows of six tasks, and if its sort costs more than the further tasks. It takes up to 70% more CPU time, and cannot be split.
 The largest addition is the join with the ranges, which with the shuffle takes over 150 ns for each row. An operator that searches sorted bounds should need a fraction of that.
 
+## Neighboring rows, percentiles and hot keys
+
+82c6c4a8 added three things, again from existing operators.
+
+- **Each large partition has its own ranges**, from its own samples. Before, all partitions shared them, which cut each small one into pieces with a total for each.
+- **`lag`, `lead` and bounded `ROWS` frames** are wrong only near the ends of a bucket. Those rows and their neighbors go to one task for each partition, which computes them again. A running `avg` is a sum over a count.
+- **A percentile** counts the rows of each bucket, and then replaces the values of all buckets without a requested rank by the bucket's least. The ordinary partial step counts the few values that remain.
+  A bracket from the sample alone would have saved a pass, but needs a fallback when the rank lies outside it.
+
+These are 6 one-core workers on shared cores, at scale 1, with the buckets of about 100 tasks. A test build switched the plan. Figures are medians of the last 3 of 5 alternating runs, and the answers were identical.
+With only 6 tasks, the longest cannot fall below a sixth of the largest stage.
+
+| Statement | Rows (million) | Longest task's CPU time (ms) | All CPU time (ms) | MB |
+|---|---|---|---|---|
+| `lag` over all rows | 6 | 854 to 100 | 961 to 1,211 | 61 to 68 |
+| Running `avg` | 2.5 | 166 to 35 | 203 to 500 | 23 to 26 |
+| `avg` of the last 100 rows, in four partitions | 6 | 384 to 183 | 936 to 1,709 | 55 to 67 |
+| Running `sum` in 400 partitions that follow Zipf's law | 6 | 134 to 123 | 725 to 1,440 | 51 to 56 |
+| Two percentiles of unique floats | 6 | 196 to 111 | 411 to 974 | 144 to 1 |
+| A percentile of timestamps in six groups | 6 | 74 to 75 | 351 to 702 | 73 to 1 |
+
+A percentile's plan therefore needs 8 million values in one group, and the rows of twelve tasks. Two thirds of the 144 MB were the two fractions, as columns of floats. They now stay out of the exchange.
+
 ## Still in one task
 
-- `lag`, `lead`, the value functions, sliding frames and `avg`. The first three need rows of the neighboring ranges.
-- Sums of floats, whose rounding would depend on the sample.
+- `RANGE` and `GROUPS` frames with offsets, `IGNORE NULLS` in `lag` and `lead`, offsets that depend on the row, and value functions over unbounded frames.
+- Sums and averages of floats, whose rounding would depend on the sample.
 - A first sort key of text, whose 7-byte prefixes may all be equal, or of numerics without a fixed scale, which the range join cannot index.
 - The rows of one value of the first sort key.
-- Exact percentiles of values that rarely repeat. They need only the counts of the ranges, and then one range.
-- A full sort. Its rows go to one client, but the sort could run on all workers, with ranges that are sent in turn.
+- `mode`, and percentiles under grouping sets or with an array of fractions.
+- A hot key's partition whose sort takes less than the further stages, which is about 8 million rows on 400 workers. Above that, the other keys' rows are stored and shuffled too. Leaving them in place
+  needs the hot values, and the statistics have only their hashes.
+- A full sort. Its rows pass through one coordinator, which took 0.7 to 0.9 s for a `COPY` of 6 million rows. With a sort on one core that was 1.4 to 1.6 s. Sorting on all workers would thus gain at most a factor
+  of 2, and almost nothing where a worker has many cores.
 
 ## Wrong guesses
 
