@@ -48,8 +48,10 @@ final class AdministrationClients {
             List.of(
                     "keyed_entries SET DISTRIBUTED BY (batch_id)",
                     "claimed_slots SET DISTRIBUTED REPLICATED",
+                    "keyed_counters SET (shards = 3)",
                     "keyed_entries SET DISTRIBUTED BY (row_index), SET (shards = 5)",
-                    "claimed_slots SET DISTRIBUTED BY (slot)"),
+                    "claimed_slots SET DISTRIBUTED BY (slot)",
+                    "keyed_counters SET (shards = 5)"),
             List.of(
                     "charges SET (shards = 7)",
                     "shipments SET (shards = 7)",

@@ -216,6 +216,7 @@ public final class Workload implements AutoCloseable {
             clients.add(new Client(Event.getHolderTeam("coordinator-" + index), coordinator, 200, reads::holdThreads));
             clients.add(new Client("writer_" + index, coordinator, 300, writes::writeBatch));
             clients.add(new Client("claimer_" + index, coordinator, 100, claims::claimSlots));
+            clients.add(new Client("upserter_" + index, coordinator, 500, writes::upsertCounters));
             clients.add(new Client("incrementer_" + index, coordinator, 500, writes::incrementCounters));
             clients.add(new Client("reader", coordinator, 300, writes::readRecentBatches));
             clients.add(new Client("reader", coordinator, 300, writes::readCounters));

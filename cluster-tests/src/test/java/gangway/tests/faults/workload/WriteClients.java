@@ -36,7 +36,9 @@ final class WriteClients {
             "CREATE TABLE inbox (LIKE entries)",
             "CREATE TABLE keyed_entries (LIKE entries, PRIMARY KEY (batch_id, row_index)) WITH (shards = 6) DISTRIBUTED BY (row_index)",
             "CREATE TABLE counters (id int, total bigint) WITH (shards = 6) DISTRIBUTED BY (id)",
-            "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n");
+            "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n",
+            "CREATE TABLE keyed_counters (id int PRIMARY KEY, total bigint) WITH (shards = 5)",
+            "INSERT INTO keyed_counters SELECT * FROM counters");
 
     private static final int RECENT_BATCH_COUNT = 20;
     /**
@@ -57,6 +59,7 @@ final class WriteClients {
     private final TicketClient tickets;
     private final AtomicLong nextBatchId = new AtomicLong();
     private final AtomicInteger incrementCount = new AtomicInteger();
+    private final AtomicInteger upsertCount = new AtomicInteger();
 
     WriteClients(HistoryFile history, TicketClient tickets) {
         this.history = history;
@@ -188,12 +191,33 @@ final class WriteClients {
                 .call()));
     }
 
+    /** Increments each counter by an upsert, as one statement or as a driver's batch. A lost or doubled upsert changes a total. */
+    void upsertCounters(SqlSession session) {
+        String sql = "INSERT INTO keyed_counters AS c %s ON CONFLICT (id) DO UPDATE SET total = c.total + 1";
+        boolean usesBatch = upsertCount.getAndIncrement() % 3 > 0;
+        Reply<Long> reply = session.sendRequest(0L, connection -> {
+            if (!usesBatch) {
+                return executeUpdate(connection, sql.formatted("SELECT id, 1 FROM counters"));
+            }
+            try (PreparedStatement statement = connection.prepareStatement(sql.formatted("VALUES (?, 1)"))) {
+                for (int id = 1; id <= ROWS_PER_WRITE; id++) {
+                    statement.setInt(1, id);
+                    statement.addBatch();
+                }
+                return (long) Arrays.stream(statement.executeBatch()).sum();
+            }
+        });
+        history.appendEvent(new Increment(reply.call()));
+    }
+
     void readCounters(SqlSession session) {
         history.appendEvent(queryCounters(session));
     }
 
     CounterRead queryCounters(SqlSession session) {
-        Reply<List<Long>> reply = session.queryRows("SELECT total FROM counters", row -> row.getLong(1));
+        Reply<List<Long>> reply = session.queryRows(
+                "SELECT c.total + k.total FROM counters c FULL JOIN keyed_counters k USING (id)",
+                row -> row.getLong(1));
         List<Long> values = reply.value();
         return new CounterRead(
                 reply.call(),
