@@ -50,6 +50,8 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         CREATE TABLE lanes (id int NOT NULL, "Origin" varchar(3) DEFAULT 'HAM', rate numeric(6, 2))
             WITH (shards = 3) DISTRIBUTED BY (id, "Origin") CLUSTER BY ("Origin", rate);
         CREATE TABLE ports (code text) DISTRIBUTED REPLICATED;
+        CREATE TABLE drafts (id bigserial PRIMARY KEY, "Version" int GENERATED ALWAYS AS IDENTITY (START 5 INCREMENT 2));
+        ALTER TABLE drafts RENAME TO quotes;
         CREATE VIEW cheap_lanes AS SELECT id FROM lanes WHERE rate < 5;
         COMMENT ON COLUMN lanes.rate IS 'Per tonne';
         CREATE FUNCTION add_tax(amount numeric, percent numeric DEFAULT 19) RETURNS numeric
@@ -78,6 +80,8 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
     connection.execute(f"DROP SCHEMA {schema} CASCADE")
     run_psql(dump)
     assert dump_schema() == dump
+    numbers = connection.execute("INSERT INTO quotes VALUES (DEFAULT), (DEFAULT) RETURNING *").fetchall()
+    assert numbers == [(1, 5), (2, 7)]
 
 
 def test_schema_dump_omits_the_system_tables(connection, schema):

@@ -1,6 +1,7 @@
 package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import gangway.tests.fixture.PostgresServer;
@@ -91,6 +92,22 @@ final class BatchTest extends ClientTestBase {
         }
         connection.setAutoCommit(true);
         return outcome + target.queryRows("SELECT * FROM t ORDER BY 1, 2, 3");
+    }
+
+    @Test
+    void errorInReturningBelongsToItsStatement() throws SQLException {
+        client.execute("CREATE TABLE divided (id bigint PRIMARY KEY, amount integer)");
+        String sql = "INSERT INTO divided VALUES (?, ?) RETURNING 100 / (amount - 7)";
+        try (PreparedStatement insert = client.connection().prepareStatement(sql, Statement.RETURN_GENERATED_KEYS)) {
+            for (int amount = 0; amount < 10; amount++) {
+                insert.setLong(1, amount);
+                insert.setInt(2, amount);
+                insert.addBatch();
+            }
+
+            assertThatThrownBy(insert::executeBatch).hasMessageContainingAll("Batch entry 7 ", "division by zero");
+        }
+        client.assertRows("SELECT count(*) FROM divided", "0");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
 import java.sql.DatabaseMetaData;
@@ -206,6 +207,58 @@ final class EnforcedKeyTest extends ClientTestBase {
             feed.assertError(
                     "42501", "INSERT INTO guarded.t VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = excluded.n");
         }
+    }
+
+    @Test
+    void violationShowsKeyOnlyToReadersOfTable() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA hidden",
+                "CREATE TABLE hidden.t (name text, n integer, PRIMARY KEY (name, n)) DISTRIBUTED BY (name)",
+                "INSERT INTO hidden.t VALUES ('secret', 1), ('secret', 2)",
+                "GRANT USAGE ON SCHEMA hidden TO PUBLIC",
+                "GRANT UPDATE ON hidden.t TO PUBLIC");
+        String update = "UPDATE hidden.t SET n = 0";
+        try (SqlClient writer = connect(0, "blind_writer")) {
+            assertThatThrownBy(() -> writer.execute(update))
+                    .hasMessageContaining("violates unique constraint")
+                    .hasMessageNotContaining("secret");
+
+            client.execute("GRANT SELECT ON hidden.t TO PUBLIC");
+            assertThatThrownBy(() -> writer.execute(update)).hasMessageContaining("(name, n)=(secret, 0)");
+            assertThatThrownBy(() -> writer.execute(
+                            "CREATE TEMPORARY TABLE own (n integer UNIQUE); INSERT INTO own VALUES (4), (4)"))
+                    .hasMessageContaining("(n)=(4)");
+        }
+    }
+
+    @Test
+    void sequenceOfReplacedTableKeepsItsOwnName() throws SQLException {
+        client.execute(
+                "CREATE TABLE swapped (id serial, n integer)",
+                "INSERT INTO swapped (n) VALUES (1), (2)",
+                "ALTER TABLE swapped RENAME TO swapped_old",
+                "CREATE TABLE swapped (LIKE swapped_old INCLUDING ALL)",
+                "SELECT setval(pg_get_serial_sequence('swapped_old', 'id'), 100)",
+                "SELECT setval(pg_get_serial_sequence('swapped', 'id'), 200)");
+
+        client.assertRows("INSERT INTO swapped_old (n) VALUES (3) RETURNING id", "101");
+        client.assertRows("INSERT INTO swapped (n) VALUES (3) RETURNING id", "201");
+        client.assertRows("SELECT pg_get_serial_sequence('swapped', 'id')", "public.swapped_id_seq1");
+    }
+
+    @Test
+    void nameThatTwoTablesUseIsRefused() throws SQLException {
+        client.execute("CREATE SCHEMA staging");
+        for (String table : List.of("public.moved", "staging.moved")) {
+            client.execute(
+                    "CREATE TABLE %s (id serial) DISTRIBUTED BY (id)".formatted(table),
+                    "CREATE UNIQUE INDEX moved_index ON %s (id)".formatted(table));
+        }
+        client.execute("ALTER TABLE moved RENAME TO moved_old", "ALTER TABLE staging.moved SET SCHEMA public");
+
+        client.assertError("42P09", "SELECT setval(pg_get_serial_sequence('moved', 'id'), 1)");
+        client.assertError("42P09", "DROP INDEX moved_index");
+        client.assertError("42P07", "CREATE TABLE sharing (id integer DEFAULT nextval('moved_id_seq'::regclass))");
     }
 
     @Test

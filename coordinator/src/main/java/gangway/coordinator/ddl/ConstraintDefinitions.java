@@ -28,7 +28,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds constraints and sequences to a table's definition, and keeps them valid when its columns change. It reads no rows. */
@@ -106,7 +109,7 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
                 table.sequences()));
     }
 
-    static TableDefinition addSequence(
+    TableDefinition addSequence(
             TableDefinition table,
             ColumnDefinition column,
             SchemaStatement.SequenceSpecification specification,
@@ -118,16 +121,35 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
         sequences.add(new ColumnSequence(
                 sequenceId,
                 column.id(),
-                "%s_%s_seq".formatted(table.name().name(), column.name()),
+                chooseSequenceName(table, column, specification.name()),
                 specification.kind(),
                 requireNonNullElse(specification.start(), (long) Long.signum(specification.increment())),
                 specification.increment()));
         return table.withConstraints(table.constraints(), sequences);
     }
 
+    /** Returns a name that no sequence of the schema has. A renamed table keeps the names that its successor would otherwise get. */
+    private String chooseSequenceName(TableDefinition table, ColumnDefinition column, @Nullable String requestedName) {
+        Set<String> usedNames = Stream.concat(
+                        Stream.of(table),
+                        session.getCatalogView().listTables(table.name().schema()))
+                .flatMap(other -> other.sequences().stream())
+                .map(ColumnSequence::name)
+                .collect(Collectors.toSet());
+        if (requestedName != null && usedNames.contains(requestedName)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_TABLE,
+                    "sequence \"%s\" already exists".formatted(requestedName),
+                    "A sequence belongs to one column. Declare this one as serial or as an identity column.");
+        }
+        return chooseFreeName(
+                requireNonNullElse(
+                        requestedName, "%s_%s_seq".formatted(table.name().name(), column.name())),
+                usedNames::contains);
+    }
+
     /** Returns {@code table} with what {@code LIKE} includes of {@code source}, whose columns it has under the same names. */
-    static TableDefinition copyConstraints(
-            TableDefinition table, TableDefinition source, Set<String> includedProperties) {
+    TableDefinition copyConstraints(TableDefinition table, TableDefinition source, Set<String> includedProperties) {
         TableDefinition result = table;
         for (TableConstraint constraint : source.constraints()) {
             boolean isKey = constraint instanceof TableConstraint.Key;
@@ -148,7 +170,7 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
                         result,
                         column,
                         new SchemaStatement.SequenceSpecification(
-                                sequence.kind(), sequence.start(), sequence.increment()),
+                                sequence.kind(), null, sequence.start(), sequence.increment()),
                         column.id());
             }
         }
@@ -329,9 +351,13 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
                     case TableConstraint.Check check -> check.columnIds().size() == 1 ? columns + "_check" : "check";
                     case TableConstraint.ForeignKey _ -> columns + "_fkey";
                 };
+        return chooseFreeName(name, candidate -> findConstraint(table, candidate) != null);
+    }
+
+    private static String chooseFreeName(String name, Predicate<String> isUsed) {
         return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> number == 0 ? name : name + number)
-                .filter(candidate -> findConstraint(table, candidate) == null)
+                .filter(isUsed.negate())
                 .findFirst()
                 .orElseThrow();
     }

@@ -128,7 +128,7 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
         }
         int sequenceId =
                 table.sequences().stream().mapToInt(ColumnSequence::id).max().orElse(-1) + 1;
-        TableDefinition newTable = ConstraintDefinitions.addSequence(table, column, specification, sequenceId);
+        TableDefinition newTable = createDefinitions().addSequence(table, column, specification, sequenceId);
         replaceTable(newTable);
         ColumnSequence sequence = newTable.sequences().getLast();
         session.getSequences().restartSequence(table.id(), sequence, sequence.start());

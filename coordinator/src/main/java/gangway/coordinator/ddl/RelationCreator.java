@@ -73,18 +73,18 @@ public final class RelationCreator {
     }
 
     private TableDefinition addConstraints(TableDefinition draft, SchemaStatement.CreateTable statement) {
+        ConstraintDefinitions definitions = new ConstraintDefinitions(session, getSessionValues());
         TableDefinition table = draft;
         for (SchemaStatement.ColumnSource source : statement.columns()) {
             if (source instanceof SchemaStatement.ColumnSpecification specification
                     && specification.sequence() != null) {
                 ColumnDefinition column = table.columns().get(table.findColumnIndex(specification.name()));
-                table = ConstraintDefinitions.addSequence(table, column, specification.sequence(), column.id());
+                table = definitions.addSequence(table, column, specification.sequence(), column.id());
             } else if (source instanceof SchemaStatement.LikeClause like
                     && view.requireRelation(like.relation()) instanceof TableDefinition original) {
-                table = ConstraintDefinitions.copyConstraints(table, original, like.includedProperties());
+                table = definitions.copyConstraints(table, original, like.includedProperties());
             }
         }
-        ConstraintDefinitions definitions = new ConstraintDefinitions(session, getSessionValues());
         // A foreign key may refer to the table's own primary key.
         for (SchemaStatement.Constraint constraint : ImmutableList.sortedCopyOf(
                 Comparator.comparing(SchemaStatement.Constraint::kind), statement.constraints())) {

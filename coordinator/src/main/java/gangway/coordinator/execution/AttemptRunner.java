@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.StorageLimits;
@@ -12,7 +13,10 @@ import gangway.control.query.ReplanPolicy;
 import gangway.control.query.RetryPolicy;
 import gangway.control.query.StallPolicy;
 import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.result.ResultSpool;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Identity;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.QueryReport;
 import java.time.Duration;
@@ -248,6 +252,8 @@ final class AttemptRunner implements Attempt.Listener {
                         handle.getReadSet().catalogVersion(),
                         result.reports());
                 failure = findConflict(write, result.reports());
+            } else if (failure != null && writeNode != null) {
+                failure = hideUnreadableKey(failure, writeNode.table().id(), attempt.getCatalog());
             }
         } catch (RuntimeException | Error exception) {
             // Until the RetryPolicy learns of the end, a cancellation would wait for this attempt for ever.
@@ -256,6 +262,17 @@ final class AttemptRunner implements Attempt.Listener {
         }
         closeCaching();
         return new EndedAttempt(attempt, result.unconfirmedWorkers(), statistics, write, failure);
+    }
+
+    /** The detail of 23505 has the values of a key, which may come from stored rows. */
+    private FailureCause hideUnreadableKey(FailureCause failure, long tableId, Catalog catalog) {
+        SqlError error = failure.error();
+        QueryRequest request = statement.getSpecification().request();
+        Identity identity = new Identity(request.userName(), request.userId(), request.team(), request.isPrivileged());
+        return error.state() != SqlState.UNIQUE_VIOLATION
+                        || new AccessControl(identity, catalog, services.isLocalCluster()).canReadTable(tableId)
+                ? failure
+                : new FailureCause.StatementError(new SqlError(error.state(), error.message()));
     }
 
     private void retainProfile(long ticketId, List<QueryReport> reports) {

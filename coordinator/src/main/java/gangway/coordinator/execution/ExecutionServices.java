@@ -34,4 +34,5 @@ record ExecutionServices(
         PlanningQueue planningQueue,
         SharedResource analysisMemory,
         Set<String> overcommittedTeams,
-        Map<Long, Attempt> attempts) {}
+        Map<Long, Attempt> attempts,
+        boolean isLocalCluster) {}

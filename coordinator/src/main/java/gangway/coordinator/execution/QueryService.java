@@ -108,7 +108,8 @@ public final class QueryService implements AutoCloseable {
                 new PlanningQueue(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)),
                 createStatementMemory(),
                 ConcurrentHashMap.newKeySet(),
-                attempts);
+                attempts,
+                config.credentials() == null);
 
         auditReporter = new AuditReporter(controlPlane, recordsHistory);
         eraser = new TextEraser(endpoint);

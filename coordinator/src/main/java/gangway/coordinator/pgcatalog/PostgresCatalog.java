@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -96,7 +97,10 @@ public final class PostgresCatalog {
     private static Stream<CatalogRow> readRows(String tableName, CatalogObjects objects, SessionDirectory sessions) {
         return switch (tableName) {
             case "pg_class" ->
-                Stream.concat(RelationRows.listClasses(objects), ConstraintRows.listIndexClasses(objects));
+                Streams.concat(
+                        RelationRows.listClasses(objects),
+                        ConstraintRows.listIndexClasses(objects),
+                        SequenceRows.listClasses(objects));
             case "pg_attribute" -> RelationRows.listAttributes(objects);
             case "pg_attrdef" -> RelationRows.listDefaults(objects);
             case "pg_constraint" ->
@@ -114,7 +118,10 @@ public final class PostgresCatalog {
             case "pg_description" -> RelationRows.listDescriptions(objects);
             case "pg_rewrite" -> RelationRows.listViewRules(objects);
             case "pg_depend" ->
-                Stream.concat(RelationRows.listDependencies(objects), ExtensionRows.listMembers(objects));
+                Streams.concat(
+                        RelationRows.listDependencies(objects),
+                        SequenceRows.listDependencies(objects),
+                        ExtensionRows.listMembers(objects));
             case "pg_extension" -> ExtensionRows.listExtensions();
             case "pg_tables" -> RelationRows.listTables(objects);
             case "pg_views" -> RelationRows.listViews(objects);

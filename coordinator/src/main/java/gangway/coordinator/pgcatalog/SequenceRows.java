@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The names and catalog rows of sequences. A sequence belongs to its column, and is no relation in {@code pg_class}. */
+/** The names and catalog rows of sequences. A sequence belongs to its column. */
 public final class SequenceRows {
     /** A sequence of {@code table}. */
     public record SequenceEntry(TableDefinition table, ColumnSequence sequence) {
@@ -94,6 +94,54 @@ public final class SequenceRows {
                     .set("seqmin", isAscending ? 1L : ~maxValue)
                     .set("seqcache", 1L);
         });
+    }
+
+    /** Lists only those of identity columns, because pg_dump would write {@code CREATE SEQUENCE} for that of a {@code serial} column. */
+    static Stream<CatalogRow> listClasses(CatalogObjects objects) {
+        if (!objects.mayMatch("relkind", "S")) {
+            return Stream.empty();
+        }
+        return listIdentityEntries(objects)
+                .map(entry -> new CatalogRow()
+                        .set("oid", entry.getOid())
+                        .set("relname", entry.sequence().name())
+                        .set(
+                                "relnamespace",
+                                Oids.getSchemaOid(entry.table().name().schema()))
+                        .set(
+                                "relowner",
+                                Oids.getRoleOid(objects.getCatalog()
+                                        .getTable(entry.table().id())
+                                        .attributes()
+                                        .owner()))
+                        .set(
+                                "relpersistence",
+                                CatalogView.isTemporarySchema(
+                                                entry.table().name().schema())
+                                        ? "t"
+                                        : "p")
+                        .set("relkind", "S")
+                        .set("relispopulated", true)
+                        .set("relreplident", "n"));
+    }
+
+    static Stream<CatalogRow> listDependencies(CatalogObjects objects) {
+        int classOid = objects.getSystemTableOid("pg_class");
+        return listIdentityEntries(objects)
+                .map(entry -> new CatalogRow()
+                        .set("classid", classOid)
+                        .set("objid", entry.getOid())
+                        .set("refclassid", classOid)
+                        .set("refobjid", Oids.getRelationOid(entry.table().id()))
+                        .set(
+                                "refobjsubid",
+                                entry.table().getColumnIndex(entry.sequence().columnId()) + 1)
+                        .set("deptype", "i"));
+    }
+
+    private static Stream<SequenceEntry> listIdentityEntries(CatalogObjects objects) {
+        return listEntries(objects.getCatalog())
+                .filter(entry -> entry.sequence().kind() != ColumnSequence.Kind.SERIAL);
     }
 
     private static Stream<SequenceEntry> listEntries(Catalog catalog) {

@@ -65,7 +65,7 @@ public final class BatchRunner {
 
     /**
      * Returns the result of each statement. Returns null, and changes nothing, if one of them may have an error of its own. The
-     * caller then divides the batch to find it.
+     * caller then divides the batch to find it. Throws {@link PartialBatchException} for an error that follows the write.
      */
     public @Nullable List<StatementResult> tryRunBatch(List<RowStatement> statements) {
         session.getTransaction()

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
@@ -53,14 +53,22 @@ record ChangeRunner(SessionState session, TicketClient tickets) {
                 rowsByStatement.get(row.statementIndex()).add(row.values());
             }
         }
-        return Streams.zip(
-                        statements.stream(),
-                        rowsByStatement.stream(),
-                        (statement, rows) -> new WriteOutcome(
-                                statement.query(),
-                                rows.size(),
-                                statement.query().returnsRows() ? computeReturnedRows(statement, rows, context) : null))
-                .toList();
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        try {
+            for (RowStatement statement : statements) {
+                List<List<@Nullable Object>> rows = rowsByStatement.get(outcomes.size());
+                outcomes.add(new WriteOutcome(
+                        statement.query(),
+                        rows.size(),
+                        statement.query().returnsRows() ? computeReturnedRows(statement, rows, context) : null));
+            }
+        } catch (SqlException exception) {
+            throw outcomes.isEmpty()
+                    ? exception
+                    : new PartialBatchException(
+                            outcomes.stream().map(WriteOutcome::toResult).toList(), exception);
+        }
+        return outcomes;
     }
 
     /** Returns what {@code output} selects of the affected rows, in the order of the input. */

@@ -7,6 +7,7 @@ import gangway.columnar.Values;
 import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.BatchRunner;
+import gangway.coordinator.query.PartialBatchException;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
@@ -105,7 +106,17 @@ public final class StatementBatch implements AutoCloseable {
         }
         recorder.noteQuery(
                 session.getCatalogView(), first.getStatement().requireQuery().prepared());
-        List<StatementResult> rangeResults = dispatcher.tryExecuteTogether(range);
+        List<StatementResult> rangeResults;
+        try {
+            rangeResults = dispatcher.tryExecuteTogether(range);
+        } catch (PartialBatchException exception) {
+            List<StatementResult> earlierResults = exception.getEarlierResults();
+            results.addAll(earlierResults);
+            recordStatements(range.subList(0, earlierResults.size()), earlierResults);
+            recorder.startStatement(
+                    range.get(earlierResults.size()).getStatement().sentSql(), /* isParsed= */ true);
+            throw exception.getFailure();
+        }
         if (rangeResults == null) {
             recorder.discardStatement();
             runRange(range.subList(0, range.size() / 2));

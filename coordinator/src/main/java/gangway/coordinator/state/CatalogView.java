@@ -257,15 +257,34 @@ public final class CatalogView implements RelationResolver {
         return schema.equals(TEMPORARY_SCHEMA) ? temporarySchema : schema;
     }
 
-    /** Returns the first table that matches {@code owner} in the schemas that {@code name}, an index or a sequence, may be in. */
+    /**
+     * Returns the table that matches {@code owner} in the first schema that has one and that {@code name}, an index or a sequence,
+     * may be in. Throws 42P09 if that schema has several, since a table keeps these names when it moves to another schema.
+     */
     public @Nullable TableDefinition searchTable(ObjectName name, Predicate<TableDefinition> owner) {
         String qualifier = getSchemaQualifier(name);
-        return (qualifier == null ? getSearchPath() : List.of(qualifier))
-                .stream()
-                        .flatMap(schema -> getCatalog().getRelationIdsInSchema(schema).values().stream())
-                        .flatMap(relationId -> Stream.ofNullable(getCatalog().findTable(relationId)))
-                        .filter(owner)
-                        .findFirst()
-                        .orElse(null);
+        for (String schema : qualifier == null ? getSearchPath() : List.of(qualifier)) {
+            List<TableDefinition> owners =
+                    listTables(schema).filter(owner).limit(2).toList();
+            if (owners.size() > 1) {
+                throw new SqlException(
+                        SqlState.AMBIGUOUS_ALIAS,
+                        "\"%s\" is ambiguous, because tables %s and %s both have an index or sequence of that name"
+                                .formatted(
+                                        name.getName(),
+                                        owners.getFirst().name(),
+                                        owners.getLast().name()),
+                        "Use ALTER TABLE with DROP CONSTRAINT, RENAME CONSTRAINT or ALTER COLUMN ... RESTART.");
+            }
+            if (!owners.isEmpty()) {
+                return owners.getFirst();
+            }
+        }
+        return null;
+    }
+
+    public Stream<TableDefinition> listTables(String schema) {
+        return getCatalog().getRelationIdsInSchema(schema).values().stream()
+                .flatMap(relationId -> Stream.ofNullable(getCatalog().findTable(relationId)));
     }
 }

@@ -143,9 +143,12 @@ public sealed interface SchemaStatement extends Statement {
             @Nullable SequenceSpecification sequence)
             implements ColumnSource {}
 
-    /** The generator of a {@code serial} or identity column. {@code start} is null for the default. */
+    /** The generator of a {@code serial} or identity column. {@code name} and {@code start} are null for their defaults. */
     record SequenceSpecification(
-            ColumnSequence.Kind kind, @Nullable Long start, long increment) {}
+            ColumnSequence.Kind kind,
+            @Nullable String name,
+            @Nullable Long start,
+            long increment) {}
 
     /** Only a {@code CHECK} has {@code checkText}, and only a foreign key has {@code reference}. */
     record Constraint(

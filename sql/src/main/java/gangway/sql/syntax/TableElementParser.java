@@ -74,10 +74,10 @@ final class TableElementParser {
         SchemaStatement.SequenceSpecification sequence = null;
         if (serialType != null) {
             tokens.next();
-            sequence = new SchemaStatement.SequenceSpecification(ColumnSequence.Kind.SERIAL, null, 1);
+            sequence = new SchemaStatement.SequenceSpecification(ColumnSequence.Kind.SERIAL, null, null, 1);
         }
         TypeName type = serialType == null ? types.parseType() : SqlParser.parseTypeName(serialType);
-        boolean isNotNull = false;
+        boolean isNotNull = serialType != null;
         String defaultText = null;
         while (true) {
             String constraintName = parseOptionalConstraintName();
@@ -85,10 +85,13 @@ final class TableElementParser {
             tokens.rejectFeature("collate");
             if (tokens.accept("not", "null")) {
                 isNotNull = true;
+            } else if (sequence == null && isAtSerialDefault()) {
+                sequence = parseSerialDefault();
             } else if (defaultText == null && tokens.accept("default")) {
                 defaultText = tokens.captureText(expressions::parseOperand);
             } else if (sequence == null && tokens.isAt("generated")) {
                 sequence = parseIdentity();
+                isNotNull = true;
             } else if (isAtConstraint()) {
                 constraints.add(parseConstraint(constraintName, () -> List.of(name)));
             } else if (!tokens.accept("null")) {
@@ -98,9 +101,21 @@ final class TableElementParser {
                             "both a default and a sequence are specified for column \"%s\"".formatted(name),
                             tokens.getPosition());
                 }
-                return new ColumnSpecification(name, type, isNotNull || sequence != null, defaultText, sequence);
+                return new ColumnSpecification(name, type, isNotNull, defaultText, sequence);
             }
         }
+    }
+
+    private boolean isAtSerialDefault() {
+        return tokens.isAt("default", "nextval", "(") && tokens.peek(4).matches("::");
+    }
+
+    /** Parses {@code DEFAULT nextval('name'::regclass)}, which is how the catalogs and pg_dump show a {@code serial} column. */
+    private SchemaStatement.SequenceSpecification parseSerialDefault() {
+        tokens.expect("default", "nextval", "(");
+        String name = SqlParser.parseQualifiedName(tokens.parseString()).getName();
+        tokens.expect("::", "regclass", ")");
+        return new SchemaStatement.SequenceSpecification(ColumnSequence.Kind.SERIAL, name, null, 1);
     }
 
     private SchemaStatement.SequenceSpecification parseIdentity() {
@@ -110,6 +125,7 @@ final class TableElementParser {
             throw tokens.createUnsupported("a generated column");
         }
         tokens.expect("identity");
+        String name = null;
         Long start = null;
         long increment = 1;
         for (boolean isOpen = tokens.accept("("); isOpen; isOpen = !tokens.accept(")")) {
@@ -117,15 +133,18 @@ final class TableElementParser {
                 start = parseLong();
             } else if (tokens.accept("increment", "by") || tokens.accept("increment")) {
                 increment = parseLong();
+            } else if (tokens.accept("sequence", "name")) {
+                name = tokens.parseQualifiedName().getName();
             } else if (tokens.accept("cache")) {
                 long _ = parseLong();
             } else if (tokens.accept("no")) {
                 tokens.expectAny("minvalue", "maxvalue", "cycle");
             } else {
-                throw tokens.createUnsupported("a sequence option other than START, INCREMENT and CACHE");
+                throw tokens.createUnsupported(
+                        "a sequence option other than SEQUENCE NAME, START, INCREMENT and CACHE");
             }
         }
-        return new SchemaStatement.SequenceSpecification(kind, start, increment);
+        return new SchemaStatement.SequenceSpecification(kind, name, start, increment);
     }
 
     private ColumnSequence.Kind parseIdentityKind() {
