@@ -2,16 +2,27 @@ package gangway.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.Batch;
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.engine.context.BatchSink;
+import gangway.engine.memory.TaskResources;
+import gangway.engine.operator.OutputOperator;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +69,31 @@ class WideShuffleTest {
                 TestRows.createRows(30_000, rowIndex -> List.of(rowIndex, texts.get(rowIndex % 100 == 0 ? 1 : 0))));
 
         assertThat(host.memory.peakBytes).isBetween(1L << 20, 24L << 20);
+    }
+
+    @Test
+    void keepsTheValueSetsOfAPartialAggregationInSeparatePages() {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+        Vector values = new LongVector(LongStream.range(0, 100).toArray(), null);
+        Vector nulls = ConstantVectors.getNulls(DataType.BIGINT);
+        List<List<Boolean>> pageShapes = new ArrayList<>();
+        BatchSink sink = (_, page) -> pageShapes.add(Arrays.stream(page.columns())
+                .map(ConstantVectors::isConstantNull)
+                .toList());
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        try (TaskResources resources = new TaskResources(host)) {
+            Operator output = new OutputOperator(
+                    types,
+                    new Partitioning.Hash(List.of(0, 1), new int[] {0, 1}),
+                    new Driver(new TestHost.TestDriver(), sink, resources, null, null));
+            for (int count = 0; count < 3; count++) {
+                output.processBatch(new Batch(100, values, nulls));
+                output.processBatch(new Batch(100, nulls, values));
+            }
+            output.finish();
+        }
+
+        assertThat(pageShapes).hasSize(4).containsOnly(List.of(false, true), List.of(true, false));
     }
 
     private static void assertRouting(TestHost host, List<DataType> types, List<List<Object>> rows) {

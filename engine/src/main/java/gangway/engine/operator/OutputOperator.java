@@ -24,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of a task to the driver's sink, in order for each receiver unless they are hashed to many. */
+/** Writes the rows of a task to the driver's sink, in order for each receiver unless they are hashed. */
 public final class OutputOperator implements Operator {
     /** The bytes that all channels together buffer, so that a driver's memory does not grow with the cluster. */
     private static final int BUFFERED_BYTES = 2 << 20;
@@ -45,7 +45,6 @@ public final class OutputOperator implements Operator {
     /** If only hot keys change their partition, few of the channels get rows. */
     private int openChannelCount;
 
-    private final boolean usesShuffleBuffer;
     private @Nullable ShuffleBuffer shuffleBuffer;
     private int[] channelIndexes = {};
     private int[] hotRows = {};
@@ -74,8 +73,6 @@ public final class OutputOperator implements Operator {
         Arrays.setAll(channelByPartition, partition -> Arrays.binarySearch(workerByChannel, receivers[partition]));
         channels = new OutputChannel[workerByChannel.length];
         router = new RowRouter(channels.length);
-        usesShuffleBuffer =
-                partitioning instanceof Partitioning.Hash && channels.length > ShuffleBuffer.MIN_RECEIVER_COUNT;
         hasher = new KeyHasher(types, Ints.toArray(partitioning.keyColumns()));
         spreadRouter = partitioning instanceof Partitioning.Spread spread
                 ? new SpreadRouter(types, spread, channelByPartition)
@@ -139,7 +136,7 @@ public final class OutputOperator implements Operator {
         } else if (spreadRouter != null) {
             spreadRouter.routeHotKeys(batch, hashes, channelIndexes, this::getChannel);
         }
-        if (usesShuffleBuffer) {
+        if (partitioning instanceof Partitioning.Hash && ShuffleBuffer.isSuitable(batch, channels.length)) {
             if (shuffleBuffer == null) {
                 shuffleBuffer = new ShuffleBuffer(types, sink, workerByChannel);
             }

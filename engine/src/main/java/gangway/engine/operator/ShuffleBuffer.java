@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  */
 final class ShuffleBuffer {
     /** For fewer receivers, one copy to a buffer for each is cheaper. */
-    static final int MIN_RECEIVER_COUNT = 20;
+    private static final int MIN_RECEIVER_COUNT = 20;
 
     /** Larger pages would save their receivers less than the cache misses cost here. */
     private static final int MAX_BYTES = 4 << 20;
@@ -57,6 +57,12 @@ final class ShuffleBuffer {
         this.workerByChannel = workerByChannel;
         maxRowCount = Math.max(MIN_ROW_LIMIT, MAX_ROWS_PER_RECEIVER * workerByChannel.length);
         router = new RowRouter(workerByChannel.length);
+    }
+
+    /** A batch with a column of only NULLs comes here even for few receivers, since a mixed page would encode that column's rows. */
+    static boolean isSuitable(Batch batch, int channelCount) {
+        return channelCount > MIN_RECEIVER_COUNT
+                || Arrays.stream(batch.columns()).anyMatch(ConstantVectors::isConstantNull);
     }
 
     void appendBatch(Batch batch, int[] channelIndexes) {

@@ -22,9 +22,6 @@ final class PageCompressor {
     /** Shorter text is mostly a small dictionary, and would not repay the bytes of a table. */
     private static final int MIN_TEXT_BYTES = 1 << 10;
 
-    /** The most that one page adds to a sample, so that the sample also represents rows that arrive in a sorted order. */
-    private static final int MAX_SAMPLED_BYTES = SymbolTrainer.SAMPLE_BYTES / 2;
-
     private static final int RANGE_HEADER_BYTES = 2 * Integer.BYTES + 1;
     private static final double MAX_SIZE_RATIO = 0.7;
     private static final int MAX_SKIPPED_PAGE_COUNT = 64;
@@ -102,14 +99,14 @@ final class PageCompressor {
         return true;
     }
 
-    /** Returns the column's table. While there is none, it adds some of the text to the sample, and trains one when that is full. */
+    /** Returns the column's table. While there is none, it adds half of the text to the sample, and trains one when that is full. Less text would not repay the training. */
     private @Nullable Table findOrSampleTable(ColumnState column, byte[] page, TextRange range) {
         Table table = tables.findTable(range.columnIndex());
         if (table != null || tables.isFull()) {
             return table;
         }
         int sampleLength = column.sample.length;
-        int byteCount = Math.min(range.end() - range.start(), MAX_SAMPLED_BYTES);
+        int byteCount = Math.clamp((range.end() - range.start()) / 2, MIN_TEXT_BYTES, SymbolTrainer.SAMPLE_BYTES);
         column.sample = Arrays.copyOf(column.sample, sampleLength + byteCount);
         System.arraycopy(page, range.start(), column.sample, sampleLength, byteCount);
         if (column.sample.length >= SymbolTrainer.SAMPLE_BYTES) {
