@@ -36,6 +36,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
 - [Place replicas in three racks, and pace their repair](racks.md)
+- [Change the managers while they run](manager-changes.md)
 
 ## Storage, transactions and loading
 
@@ -54,6 +55,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Load CSV and Parquet faster](load-speed.md)
 - [Change a table's layout online](layout-changes.md)
 - [Keep history as rows, and show a past table to the planner as an ordinary one](history.md)
+- [Enforce keys in the table writer, and run a batch as one write](enforced-keys.md)
+- [Back up by versions, on the workers](incremental-backups.md)
+- [Load and export Parquet on the workers](parquet-on-object-storage.md)
 
 ## SQL and planning
 
@@ -77,6 +81,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Send fewer bytes through exchanges](shuffled-bytes.md)
 - [Compute a window with a huge partition on many tasks](parallel-windows.md)
 - [Keep results on the coordinators, and continue aggregations after appends](result-cache.md)
+- [Keep materialized views and SQL functions among the views](stored-queries.md)
 
 ## Operators and expressions
 
@@ -101,6 +106,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Compute wide and unconstrained numerics without BigDecimal](exact-decimals.md)
 - [Time the expressions that finance analysts write, and fix the worst first](finance-expressions.md)
 - [Speed up long CASE forms, band joins and conditional sums](wide-statements.md)
+- [Search for cliffs in statements of another schema](wide-statements-second-pass.md)
 - [Try to halve the workers' CPU time, and remove the slow paths of ordinary SQL](engine-second-pass.md)
 - [Do less in the close's largest templates, and what stands in the way](engine-third-pass.md)
 - [Prove keys unique by their hashes](unique-keys.md)
@@ -117,6 +123,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Scanning the ticket history](ticket-history-scan.md)
 - [Show the cluster during month-end close without slowing it](console.md)
 - [Serve HTTP with Jetty](http-server.md)
+- [A durable query history](query-history.md)
+- [Roles, read-only users and sign-on](roles-and-sign-on.md)
 
 ## Processes and scale
 
@@ -130,6 +138,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [Send fewer, larger messages, and choose replicas by backlog](wide-exchanges.md)
 - [Schedule by work, and count the plans that have not started](scheduling-by-work.md)
+- [Remove the work that only a wide shuffle has](wide-shuffles.md)
 - [Shorten the first close on one-core workers](cold-starts.md)
 
 ## Measurements and reviews

@@ -480,3 +480,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [UNDROP and DROP in one transaction made a table unrecoverable](undrop-and-drop-in-one-commit.md)
 - [VACUUM left deleted rows in the history](vacuum-beside-the-end-of-an-epoch.md)
 - [Views rounded the values of converted columns](views-round-converted-columns.md)
+- [A schema dump lost identity columns, and could not load serial ones](dump-loses-identity-columns.md)
+- [A key violation showed stored values to a user without SELECT](key-violation-shows-unreadable-values.md)
+- [A batch reported a RETURNING error for its first statement](returning-error-of-an-earlier-statement.md)
+- [setval changed the sequence of another table](setval-changes-another-table.md)
