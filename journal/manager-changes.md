@@ -48,7 +48,21 @@ tells one other voter where its log ends, and that witness gives the position on
 
 ## Results
 
-RESULTS
+Two clients ran a count in a loop, on 8 cores that other work shared. The table gives their slowest query during each step; none failed. It is one run, and the idle value was 17 ms.
+
+| Step | Slowest query (ms) |
+| --- | --- |
+| From 3 managers to 5 | 103 |
+| From 5 to 11 | 85 |
+| Dropping the six oldest in turn, of which the first led | 83, 14, 11, 14, 221, 705 |
+| SIGTERM to the leader, which hands over | 60, 80, 54 |
+| SIGKILL to the leader | 54, 116, 65 |
+| A planned restart while one of three is down; stopping and starting the process took 1.6 to 2.1 s | 2,608, 2,444, 3,332; before, until the third returned |
+
+On loopback the handover gains nothing over a kill, because a closed connection starts the election at once. It is kept because a leader that is being removed needs it anyway.
+
+`RaftSimulationTest` with changing members passed 1,700 seeds for each of one to five founders. Each of ten mutations of the new rules fails a test in `MembershipTest` or `RejoinTest`;
+three of them survived the first version of those tests. `bin/test-faults managers --seed 1 --rounds 1` found no violation with 15 faults.
 
 ## Wrong guesses
 

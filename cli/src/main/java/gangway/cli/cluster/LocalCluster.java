@@ -62,12 +62,16 @@ public final class LocalCluster {
         ReadinessProbe probe = new ReadinessProbe();
         try {
             ClusterFile cluster;
+            boolean isNew;
             try (FileChannel _ = lockDirectory()) {
+                isNew = listStoredNodes().isEmpty();
                 cluster = ClusterFile.assignNodes(directory, settings, listStoredNodes());
                 cluster = launchNodes(cluster, cluster.nodes(), jvmOptions, probe);
             }
             probe.awaitQueries(cluster);
-            probe.awaitManagers(cluster);
+            if (!isNew) {
+                probe.awaitManagers(cluster);
+            }
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException exception) {
             probe.listProcesses().forEach(ProcessHandle::destroyForcibly);

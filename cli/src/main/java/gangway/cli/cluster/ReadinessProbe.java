@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import gangway.node.options.StartupException;
 import java.io.IOException;
@@ -26,7 +27,12 @@ import java.util.concurrent.Future;
 /** Waits for starting nodes, and fails at once with the end of a node's log if its process exits. */
 final class ReadinessProbe {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** Repairs give way to queries, so a worker of a saturated cluster can take minutes. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(15);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int POLL_BACKOFF_DIVISOR = 50;
     private static final int REPORTED_LOG_LINES = 15;
     private static final String RUNNING_NODES_SQL = "SELECT name FROM gangway.nodes WHERE state <> 'dead'";
 
@@ -79,10 +85,12 @@ final class ReadinessProbe {
     void awaitManagers(ClusterFile cluster) throws IOException, InterruptedException {
         ClusterQueries queries = new ClusterQueries(cluster);
         for (LocalNode manager : cluster.listNodes(NodeRole.MANAGER)) {
-            awaitSuccess(
-                    manager,
-                    () -> queries.executeStatement(
-                            "ALTER CLUSTER ADD MANAGER '%s'".formatted(manager.formatAddress())));
+            awaitSuccess(manager, () -> {
+                if (!queries.queryColumn("SELECT address FROM gangway.nodes WHERE state = 'live'")
+                        .contains(manager.formatAddress())) {
+                    queries.executeStatement("ALTER CLUSTER ADD MANAGER '%s'".formatted(manager.formatAddress()));
+                }
+            });
         }
     }
 
@@ -101,7 +109,7 @@ final class ReadinessProbe {
             throws IOException, InterruptedException {
         ClusterQueries queries = new ClusterQueries(
                 lastNode.role() == NodeRole.COORDINATOR ? List.of(lastNode) : cluster.listNodes(NodeRole.COORDINATOR));
-        awaitSuccess(lastNode, () -> {
+        awaitSuccess(lastNode, CATCH_UP_TIMEOUT, () -> {
             Set<String> unreadyNames = new TreeSet<>(Lists.transform(nodes, LocalNode::name));
             unreadyNames.removeAll(Set.copyOf(
                     queries.queryColumn("SELECT name FROM gangway.nodes WHERE state NOT IN ('dead', 'joining')")));
@@ -125,6 +133,10 @@ final class ReadinessProbe {
     }
 
     private void awaitSuccess(LocalNode node, Check check) throws IOException, InterruptedException {
+        awaitSuccess(node, TIMEOUT, check);
+    }
+
+    private void awaitSuccess(LocalNode node, Duration timeout, Check check) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
             verifyProcessesAlive();
@@ -132,15 +144,17 @@ final class ReadinessProbe {
                 check.runCheck();
                 return;
             } catch (IOException | SQLException exception) {
-                if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+                if (System.nanoTime() - startNanos > timeout.toNanos()) {
                     throw new StartupException(
                             "%s is not ready after %s s: %s; see %s"
                                     .formatted(
-                                            node.name(), TIMEOUT.toSeconds(), exception.getMessage(), node.logFile()),
+                                            node.name(), timeout.toSeconds(), exception.getMessage(), node.logFile()),
                             exception);
                 }
             }
-            Thread.sleep(POLL_INTERVAL);
+            Thread.sleep(Comparators.max(
+                    POLL_INTERVAL,
+                    Duration.ofNanos(System.nanoTime() - startNanos).dividedBy(POLL_BACKOFF_DIVISOR)));
         }
     }
 
