@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * For each worker, the latest estimate of the time that a task spends in the network and waiting for a core. Plans use it
  * to move shards to less loaded replicas. Thread-safe.
  *
- * <p>A burst is planned long before it runs, so a worker's report lacks the plans that still wait for their grants. Without
+ * <p>A burst is planned long before it runs, so a worker's report lacks the plans that wait for their grants or have started since. Without
  * those, all plans would choose the same replica. See journal/scheduling-by-work.md.
  */
 final class WorkerDelays {
@@ -53,6 +53,14 @@ final class WorkerDelays {
         }
     }
 
+    /** The work of the tasks that were started between two times, at about an even rate. */
+    private record StartedWork(double nanos, long firstMillis, long lastMillis) {
+        /** Returns the part that was started after {@code observedAtMillis}. */
+        double getUnreportedNanos(long observedAtMillis) {
+            return nanos * Math.clamp((double) (lastMillis - observedAtMillis) / (lastMillis - firstMillis + 1), 0, 1);
+        }
+    }
+
     private record Transit(long nanos, long expiryMillis) {}
 
     private final LoadTable loads = new LoadTable();
@@ -64,6 +72,8 @@ final class WorkerDelays {
     private final Map<Integer, Transit> transitsByWorker = new ConcurrentHashMap<>();
 
     private final Map<Integer, QueuedWork> queuedWorkByWorker = new ConcurrentHashMap<>();
+
+    private final Map<Integer, StartedWork> startedWorkByWorker = new ConcurrentHashMap<>();
 
     /** The work of this coordinator's plans since the start of the rebalancing. */
     private final Map<Integer, Double> plannedNanosByWorker = new ConcurrentHashMap<>();
@@ -112,6 +122,23 @@ final class WorkerDelays {
         }
     }
 
+    /** A worker reports only when it has finished a query. Until then, all plans would take it to be as idle as it was. */
+    void addStartedWork(int workerIndex, double nanos, long nowMillis) {
+        LoadTable.Entry load = loads.findEntry(workerIndex, nowMillis);
+        if (load == null) {
+            return;
+        }
+        startedWorkByWorker.merge(workerIndex, new StartedWork(nanos, nowMillis, nowMillis), (earlier, added) -> {
+            double unreportedNanos = earlier.getUnreportedNanos(load.observedAtMillis());
+            return unreportedNanos == 0
+                    ? added
+                    : new StartedWork(
+                            unreportedNanos + nanos,
+                            Math.max(earlier.firstMillis(), load.observedAtMillis()),
+                            Math.max(earlier.lastMillis(), nowMillis));
+        });
+    }
+
     /**
      * The shards of a missing worker fall to the few workers with their other replicas, and all repeated attempts are planned
      * before any report shows that. The reports so far describe the attempts that have just failed, so only their median remains.
@@ -157,7 +184,10 @@ final class WorkerDelays {
         long transitNanos = transit == null || nowMillis > transit.expiryMillis() ? 0 : transit.nanos();
         QueuedWork queued = queuedWorkByWorker.get(workerIndex);
         double reportedNanos = (double) (transitNanos + load.backlogNanos()) + load.slowdown() * taskNanos;
-        double queuedNanos = queued == null ? 0 : QUEUED_WORK_WEIGHT * load.slowdown() * queued.getNanos(nowMillis);
-        return reportedNanos + Math.min(queuedNanos, MAX_QUEUED_WORK_PER_DELAY * reportedNanos);
+        StartedWork started = startedWorkByWorker.get(workerIndex);
+        double ownNanos = (queued == null ? 0 : queued.getNanos(nowMillis))
+                + (started == null ? 0 : started.getUnreportedNanos(load.observedAtMillis()));
+        return reportedNanos
+                + Math.min(QUEUED_WORK_WEIGHT * load.slowdown() * ownNanos, MAX_QUEUED_WORK_PER_DELAY * reportedNanos);
     }
 }

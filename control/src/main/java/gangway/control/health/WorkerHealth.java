@@ -77,6 +77,11 @@ public final class WorkerHealth {
         delays.addQueuedWork(workerIndex, nanos, plannedAtMillis);
     }
 
+    /** Records the CPU time per core of a task that starts now. It counts until the worker's next report. */
+    public void addStartedWork(int workerIndex, double nanos, long nowMillis) {
+        delays.addStartedWork(workerIndex, nanos, nowMillis);
+    }
+
     public void recordSuccess(List<Sample> samples, long startMillis, long nowMillis) {
         stragglerDetector.recordAttempt(samples, startMillis, nowMillis);
     }

@@ -51,6 +51,20 @@ class WorkerDelaysTest {
     }
 
     @Test
+    void addsStartedWorkUntilALaterReport() {
+        recordBacklog(1, 1000, 0);
+        delays.addStartedWork(1, 300, 100);
+        delays.addStartedWork(1, 300, 199);
+        assertThat(delays.getDelayNanos(1, 200)).isEqualTo(2200);
+
+        delays.addSharedLoads(List.of(new WorkerLoad(1, /* ageMillis= */ 51, 1000, 1)), 200);
+        assertThat(delays.getDelayNanos(1, 200)).isEqualTo(2600);
+
+        recordBacklog(1, 1000, 200);
+        assertThat(delays.getDelayNanos(1, 200)).isEqualTo(2000);
+    }
+
+    @Test
     void keepsALongBacklogUntilItCanHaveDrained() {
         recordBacklog(1, 5_000_000_000L, 0);
 

@@ -232,7 +232,10 @@ final class PlanSelector {
         if (!fitsGrant(resized.vector(), granted)) {
             return null;
         }
-        removeQueuedPlan();
+        if (queuedPlan != null) {
+            queuedPlan.markStarted(NodeTimer.readClockMillis());
+            queuedPlan = null;
+        }
         return resized;
     }
 

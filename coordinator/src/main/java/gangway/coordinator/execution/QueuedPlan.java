@@ -39,6 +39,14 @@ final class QueuedPlan {
         addWork(-1);
     }
 
+    /** Counts the tasks until their workers have reported again, instead of {@link #removeTasks}. */
+    void markStarted(long nowMillis) {
+        removeTasks();
+        for (int index = 0; index < workers.length; index++) {
+            health.addStartedWork(workers[index], nanosPerCore[index], nowMillis);
+        }
+    }
+
     private void addWork(int sign) {
         for (int index = 0; index < workers.length; index++) {
             health.addQueuedWork(workers[index], sign * nanosPerCore[index], plannedAtMillis);
