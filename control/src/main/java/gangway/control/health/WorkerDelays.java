@@ -24,6 +24,12 @@ final class WorkerDelays {
      */
     private static final double TYPICAL_TASK_NANOS = 50_000_000;
 
+    /** A worker whose {@link CpuCosts} exceed this factor has a delay even without a backlog, since a burst may follow. */
+    private static final double MAX_NORMAL_COST_FACTOR = 1.6;
+
+    /** That delay for each unit of the excess. */
+    private static final double NANOS_PER_EXCESS_COST = 200_000_000;
+
     /** Below this backlog on every worker, other replicas would gain nothing. */
     private static final long MIN_BUSY_NANOS = 50_000_000;
 
@@ -64,6 +70,7 @@ final class WorkerDelays {
     private record Transit(long nanos, long expiryMillis) {}
 
     private final LoadTable loads = new LoadTable();
+    private final CpuCosts cpuCosts = new CpuCosts();
 
     /** The loads that this coordinator has heard itself, and has not yet shared. */
     private final LoadTable ownLoads = new LoadTable();
@@ -82,6 +89,13 @@ final class WorkerDelays {
 
     private volatile double taskNanos;
     private volatile boolean isBusy;
+
+    /** The delay of a worker without a recent report. It is a number only if a costly worker needs others to compare with. */
+    private volatile double defaultNanos = Double.NaN;
+
+    void recordStage(List<CpuCosts.Sample> samples, long nowMillis) {
+        cpuCosts.addStage(samples, nowMillis);
+    }
 
     void recordReport(WorkerLoad load, long transitNanos, long nowMillis) {
         loads.addLoad(load, nowMillis);
@@ -108,6 +122,9 @@ final class WorkerDelays {
                 .summaryStatistics();
         taskNanos = Math.min(TYPICAL_TASK_NANOS, backlogs.getAverage());
         isBusy = backlogs.getMax() >= MIN_BUSY_NANOS;
+        defaultNanos = cpuCosts.updateFactors(nowMillis) > MAX_NORMAL_COST_FACTOR
+                ? backlogs.getAverage() + taskNanos
+                : Double.NaN;
     }
 
     /** Returns whether any worker has a backlog that a plan should avoid. */
@@ -174,20 +191,26 @@ final class WorkerDelays {
                                 + OVERLOAD_FACTOR * Quantiles.median().computeInPlace(knownDelays);
     }
 
-    /** Returns NaN for a worker without a recent report. */
+    /** Returns NaN if nothing is known of the worker. */
     double getDelayNanos(int workerIndex, long nowMillis) {
         LoadTable.Entry load = loads.findEntry(workerIndex, nowMillis);
+        double costFactor = cpuCosts.getFactor(workerIndex);
+        double excessNanos = NANOS_PER_EXCESS_COST * Math.max(0, costFactor - MAX_NORMAL_COST_FACTOR);
         if (load == null) {
-            return Double.NaN;
+            return excessNanos + costFactor * defaultNanos;
         }
         Transit transit = transitsByWorker.get(workerIndex);
         long transitNanos = transit == null || nowMillis > transit.expiryMillis() ? 0 : transit.nanos();
         QueuedWork queued = queuedWorkByWorker.get(workerIndex);
-        double reportedNanos = (double) (transitNanos + load.backlogNanos()) + load.slowdown() * taskNanos;
+        double reportedNanos =
+                (double) transitNanos + costFactor * ((double) load.backlogNanos() + load.slowdown() * taskNanos);
         StartedWork started = startedWorkByWorker.get(workerIndex);
         double ownNanos = (queued == null ? 0 : queued.getNanos(nowMillis))
                 + (started == null ? 0 : started.getUnreportedNanos(load.observedAtMillis()));
-        return reportedNanos
-                + Math.min(QUEUED_WORK_WEIGHT * load.slowdown() * ownNanos, MAX_QUEUED_WORK_PER_DELAY * reportedNanos);
+        return excessNanos
+                + reportedNanos
+                + Math.min(
+                        QUEUED_WORK_WEIGHT * costFactor * load.slowdown() * ownNanos,
+                        MAX_QUEUED_WORK_PER_DELAY * reportedNanos);
     }
 }

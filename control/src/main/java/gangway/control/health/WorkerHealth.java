@@ -82,6 +82,11 @@ public final class WorkerHealth {
         delays.addStartedWork(workerIndex, nanos, nowMillis);
     }
 
+    /** Records the CPU times of the tasks of one finished stage. */
+    public void recordStage(List<CpuCosts.Sample> samples, long nowMillis) {
+        delays.recordStage(samples, nowMillis);
+    }
+
     public void recordSuccess(List<Sample> samples, long startMillis, long nowMillis) {
         stragglerDetector.recordAttempt(samples, startMillis, nowMillis);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import gangway.control.protocol.WorkerLoad;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerDelaysTest {
@@ -62,6 +63,25 @@ class WorkerDelaysTest {
 
         recordBacklog(1, 1000, 200);
         assertThat(delays.getDelayNanos(1, 200)).isEqualTo(2000);
+    }
+
+    @Test
+    void avoidsAWorkerThatNeedsMoreCpuTimeAlsoAtTheNextBurst() {
+        for (int stage = 1; stage <= 10; stage++) {
+            long nanos = 10_000_000L * stage;
+            delays.recordStage(
+                    IntStream.range(0, 10)
+                            .mapToObj(worker -> new CpuCosts.Sample(worker, 5_000_000, worker == 3 ? 3 * nanos : nanos))
+                            .toList(),
+                    0);
+        }
+
+        var _ = delays.pollOwnLoads(60_000);
+        assertThat(delays.getDelayNanos(3, 60_000)).isGreaterThan(100_000_000);
+        assertThat(delays.getDelayNanos(4, 60_000)).isZero();
+
+        var _ = delays.pollOwnLoads(900_000);
+        assertThat(delays.getDelayNanos(3, 900_000)).isNaN();
     }
 
     @Test

@@ -437,6 +437,7 @@ final class Attempt {
         List<Integer> unconfirmedWorkers = tracker.listUnconfirmedWorkers();
         if (failure == null && tracker.getNextSplitIndex() == 1) {
             services.workers().getHealth().recordSuccess(samples, startMillis, NodeTimer.readClockMillis());
+            TaskCosts.recordStages(plan, reports, services.workers().getHealth());
         } else if (failure instanceof FailureCause.NodeLoss) {
             // Several workers often fail together, and the cause names only the first.
             services.workers().recordFailure(new FailureCause.NodeLoss(failure.error(), tracker.listLostWorkers()));

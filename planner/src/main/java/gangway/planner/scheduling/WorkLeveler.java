@@ -19,6 +19,9 @@ final class WorkLeveler {
 
     private static final int MIN_PARTITION_COUNT = 4;
 
+    /** Plans use a slow worker least, so a partition never moves to a worker whose delay exceeds its own by this factor. */
+    private static final double MAX_DELAY_RATIO = 1.5;
+
     private final DataLayout layout;
     private final IntToDoubleFunction plannedNanosByWorker;
 
@@ -34,7 +37,11 @@ final class WorkLeveler {
 
     /** Changes {@code workerByPartition}. No task becomes longer than the stage's longest, so that the query does not either. */
     void movePartitions(
-            int[] workerByPartition, int[][] candidatesByPartition, double[] workByPartition, BitSet usedWorkers) {
+            int[] workerByPartition,
+            int[][] candidatesByPartition,
+            double[] workByPartition,
+            BitSet usedWorkers,
+            WorkerLoads loads) {
         int[] liveWorkers = layout.getLiveWorkers();
         double[] workByWorker = new double[liveWorkers[liveWorkers.length - 1] + 1];
         int partitionCount = 0;
@@ -61,7 +68,9 @@ final class WorkLeveler {
                 if (workByWorker[worker] == 0 && !usedWorkers.get(worker)) {
                     nanos += MIN_DIFFERENCE_FOR_NEW_TASK * nanos + work / Math.max(1, layout.getCoreCount(worker));
                 }
-                if (nanos < bestNanos && workByWorker[worker] + work <= maxTaskWork) {
+                if (nanos < bestNanos
+                        && workByWorker[worker] + work <= maxTaskWork
+                        && loads.getLoad(worker) <= MAX_DELAY_RATIO * loads.getLoad(source)) {
                     bestNanos = nanos;
                     workerByPartition[partition] = worker;
                 }

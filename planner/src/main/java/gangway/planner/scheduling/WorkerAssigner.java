@@ -227,7 +227,7 @@ final class WorkerAssigner {
         }
         if (!stage.isSleeping && leveler.isActive()) {
             leveler.movePartitions(
-                    workerByPartition, candidatesByPartition, stage.divideWork(partitions, layout), usedWorkers);
+                    workerByPartition, candidatesByPartition, stage.divideWork(partitions, layout), usedWorkers, loads);
         }
         if (isSmall && stage.root instanceof TableWrite write && stage.producers.getFirst().isSerial) {
             combineWriters(write.table(), workerByPartition);

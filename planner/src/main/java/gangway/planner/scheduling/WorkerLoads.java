@@ -46,11 +46,15 @@ final class WorkerLoads {
         return getMedianNanos() > IDLE_DELAY_NANOS ? getMedianNanos() : 0;
     }
 
-    /** Returns a positive number that grows with the worker's delay, times a random factor. */
-    double drawLoad(int worker) {
+    /** Returns a positive number that grows with the worker's delay. */
+    double getLoad(int worker) {
         double delayNanos = getDelayNanos(worker);
-        return (1 + MAX_NOISE * drawFraction(worker))
-                * (IDLE_DELAY_NANOS + (Double.isNaN(delayNanos) ? getMedianNanos() : delayNanos));
+        return IDLE_DELAY_NANOS + (Double.isNaN(delayNanos) ? getMedianNanos() : delayNanos);
+    }
+
+    /** Returns {@link #getLoad} times a random factor. */
+    double drawLoad(int worker) {
+        return (1 + MAX_NOISE * drawFraction(worker)) * getLoad(worker);
     }
 
     /** Returns the {@code count} of {@code workers} with the least {@link #drawLoad load}, except those far above the median of these. */
