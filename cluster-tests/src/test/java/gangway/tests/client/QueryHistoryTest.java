@@ -281,7 +281,9 @@ final class QueryHistoryTest {
     @Test
     void snapshotsAndBackupsOmitTheHistory(@TempDir Path directory) throws Exception {
         admin.execute("CREATE SNAPSHOT everything");
-        admin.assertRows("SELECT sum(snapshot_count) FROM gangway.table_history WHERE schema_name = 'gangway'", "0");
+        admin.assertRows(
+                "SELECT table_count - (SELECT count(*) FROM pg_tables WHERE schemaname IN ('public', 'ledger')) FROM gangway.snapshots",
+                "0");
         try (SqlClient client = connect(0, "admin")) {
             client.execute("SET gangway.snapshot = 'everything'", "TABLE ledger.large /* frozen */");
             client.waitForRows(
@@ -305,6 +307,18 @@ final class QueryHistoryTest {
                     .requireSuccess();
             assertThat(target.queryRows("SELECT count(*) FROM ledger.large")).containsExactly("10");
         }
+    }
+
+    @Test
+    void longStatementsInQuickSuccessionAreNotRefused() throws SQLException {
+        finance.execute("CREATE TABLE public.probed AS SELECT 1 AS id");
+        try (SqlClient client = connect(0, "verbose")) {
+            // Three times the limit of the outbox, which a writer that pauses after each page cannot keep up with.
+            for (int index = 0; index < 1600; index++) {
+                client.execute("SELECT id FROM probed /* " + "x".repeat(60_000) + " */");
+            }
+        }
+        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE team = 'verbose'", "1600");
     }
 
     @Test

@@ -50,9 +50,6 @@ public final class AuditWriter {
     /** After this many polls without progress, a coordinator writes although the managers prefer another. */
     private static final int TAKEOVER_POLL_COUNT = 3;
 
-    /** A write continues without a pause while the outbox has at least this many further records. */
-    private static final int BACKLOG_RECORD_COUNT = 1000;
-
     private static final int MAX_CREATION_ATTEMPT_COUNT = 3;
     private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofMinutes(30);
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
@@ -108,8 +105,7 @@ public final class AuditWriter {
             if (!page.records().isEmpty()) {
                 storePage(page);
             }
-        } while (page.isWriter()
-                && page.endPosition() - page.firstPosition() - page.records().size() >= BACKLOG_RECORD_COUNT);
+        } while (page.isWriter() && page.isUnderPressure());
         if (page.isWriter()
                 && sinceExpiry.elapsed().compareTo(Comparators.min(retention.dividedBy(2), MAX_EXPIRY_INTERVAL)) > 0) {
             sinceExpiry.reset().start();

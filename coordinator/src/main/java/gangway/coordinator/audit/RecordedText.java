@@ -3,6 +3,7 @@ package gangway.coordinator.audit;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.sql.syntax.SqlText;
 import java.util.regex.Matcher;
@@ -11,6 +12,12 @@ import java.util.regex.Pattern;
 /** The rules for the texts of the query history. */
 public final class RecordedText {
     static final int MAX_SQL_LENGTH = 64 << 10;
+    /** The rest of a long {@code INSERT ... VALUES} is rows, of which the history would otherwise be a second copy. */
+    private static final int MAX_VALUES_LENGTH = 4096;
+
+    private static final Pattern INSERT_OF_VALUES = Pattern.compile(
+            "\\binsert\\s+into\\s+[^\\s(]+\\s*(?:\\([^()]*\\)\\s*)?values\\s*\\(", Pattern.CASE_INSENSITIVE);
+
     private static final int MAX_MESSAGE_LENGTH = 2048;
 
     /** The words that precede a secret in Gangway's SQL, or in the dialects from which users may paste a statement. */
@@ -33,7 +40,21 @@ public final class RecordedText {
     private RecordedText() {}
 
     public static String truncateText(String sql) {
-        return truncateText(sql, MAX_SQL_LENGTH);
+        boolean hasManyRows = sql.length() > MAX_VALUES_LENGTH && isInsertOfValues(sql);
+        return truncateText(sql, hasManyRows ? MAX_VALUES_LENGTH : MAX_SQL_LENGTH);
+    }
+
+    /** Only comments may precede the match, so that one within a comment cannot hide the rest of another statement. */
+    private static boolean isInsertOfValues(String sql) {
+        String start = sql.substring(0, MAX_VALUES_LENGTH);
+        Matcher matcher = INSERT_OF_VALUES.matcher(start);
+        try {
+            return matcher.find()
+                    && SqlText.splitStatements(start.substring(0, matcher.end())).stream()
+                            .anyMatch(statement -> statement.text().equals(matcher.group()));
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     private static String truncateText(String text, int maxLength) {

@@ -165,7 +165,10 @@ record CatalogObjects(ScanRequest request) {
                 : new RelationEntry(
                         relation,
                         Oids.getRelationOid(relationId),
-                        getCatalog().getRelationAttributes(relationId),
+                        // pg_dump would export the grants of the history's views, which every cluster makes itself.
+                        (relation instanceof ViewDefinition && AuditSchema.containsRelation(relation.name()))
+                                ? BUILT_IN
+                                : getCatalog().getRelationAttributes(relationId),
                         request.access());
     }
 

@@ -1,6 +1,7 @@
 package gangway.coordinator.system;
 
 import gangway.columnar.DataType;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogHistory;
 import gangway.control.catalog.NamedSnapshot;
@@ -102,7 +103,8 @@ final class HistoryTables {
                 rows.add(new TableRow(tableId, drop.name(), history, histories));
             }
         });
-        rows.removeIf(row -> !identity.canActFor(row.history().owner()));
+        rows.removeIf(row -> !identity.canActFor(row.history().owner())
+                || row.history().owner().equals(AuditSchema.TEAM));
         return rows;
     }
 }
