@@ -49,6 +49,8 @@ With 4.5 million rows, a search for a text took 78 ms, the latest 200 rows 24 ms
 - "The tables can have the default shard count." The first login can create them while workers still register, and later tables would inherit their count. They have 4 shards.
 - "A team may create the schema." It may in a local cluster, where all first tests ran. The test with credentials found that the history was never written there.
 - "Held statements are small." 3,000 `GRANT`s with long comments in one transaction ended a coordinator of 128 MiB. They now count toward the team's memory.
+- "A backlog is many records." The writer paused for 2 s unless 1,000 waited, but a page holds 128 long statements. Fifty literal `INSERT`s a second beside a close got 1,412 refusals in two
+  minutes. The writer now watches the outbox's bytes, and only 4,096 characters of such an `INSERT` are kept. With 42 a second beside two closes, none was refused.
 - "Existing tests will not notice." With the history on, those that list all shards, search the workers' files for a deleted literal, or expect `CREATE TABLE AS` to show as `INSERT` failed.
   `gangway.shards` now omits the history's healthy replicas, and most cluster tests run without it.
 

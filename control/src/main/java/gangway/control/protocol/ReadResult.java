@@ -93,14 +93,8 @@ public sealed interface ReadResult {
      */
     record UncheckedWorkers(List<String> names, List<Integer> verifiedWorkerIndexes) implements ReadResult {}
 
-    /** The range of positions in the history's outbox and, if the reader {@code isWriter}, the oldest of those records. */
-    record AuditRecords(long firstPosition, long endPosition, List<AuditRecord> records, boolean isWriter)
-            implements ReadResult {
-        private static final long PRESSURE_BYTES = 2 << 20;
-
-        /** Returns whether records arrive so fast that the writer must not pause after these. */
-        public boolean isUnderPressure() {
-            return records.stream().mapToLong(AuditRecord::estimateBytes).sum() >= PRESSURE_BYTES;
-        }
-    }
+    /** The range of positions and the size of the history's outbox and, if the reader {@code isWriter}, its oldest records. */
+    record AuditRecords(
+            long firstPosition, long endPosition, long byteCount, List<AuditRecord> records, boolean isWriter)
+            implements ReadResult {}
 }

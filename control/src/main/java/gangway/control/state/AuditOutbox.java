@@ -94,7 +94,7 @@ public final class AuditOutbox {
             page.add(iterator.next());
             byteCount += page.getLast().estimateBytes();
         }
-        return new ReadResult.AuditRecords(firstPosition, getEndPosition(), page, includesRecords);
+        return new ReadResult.AuditRecords(firstPosition, getEndPosition(), totalBytes, page, includesRecords);
     }
 
     /** Throws 40001 unless {@code removal} names the oldest records. */

@@ -5,7 +5,6 @@ import com.google.common.base.Stopwatch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
-import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.activity.SessionDirectory;
@@ -89,10 +88,6 @@ public record AuditEraser(SessionState session, SessionDirectory directory) {
 
     private ReadResult.AuditRecords readPositions() {
         return session.getCancellation()
-                .awaitFuture(session.getServices()
-                        .getControlPlane()
-                        .readState(
-                                new ReadRequest.ListAuditRecords("", /* takesOver= */ false),
-                                ReadResult.AuditRecords.class));
+                .awaitFuture(AuditWriter.readPositions(session.getServices().getControlPlane()));
     }
 }

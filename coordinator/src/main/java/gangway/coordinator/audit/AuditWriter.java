@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,10 @@ public final class AuditWriter {
     /** After this many polls without progress, a coordinator writes although the managers prefer another. */
     private static final int TAKEOVER_POLL_COUNT = 3;
 
+    /** The writer checks the outbox's size this often during a poll interval, and ends its pause at {@link #PRESSURE_BYTES}. */
+    private static final int SIZE_CHECK_COUNT = 10;
+
+    private static final long PRESSURE_BYTES = 4 << 20;
     private static final int MAX_CREATION_ATTEMPT_COUNT = 3;
     private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofMinutes(30);
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
@@ -61,6 +66,7 @@ public final class AuditWriter {
     private final Stopwatch sinceExpiry = Stopwatch.createStarted();
     private long lastFirstPosition = -1;
     private int stalledPollCount;
+    private boolean isWriter;
 
     public AuditWriter(CoordinatorServices services, SessionDirectory directory, Duration retention) {
         this.services = services;
@@ -75,7 +81,7 @@ public final class AuditWriter {
         boolean hasFailed = false;
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                Thread.sleep(POLL_INTERVAL);
+                awaitNextPoll();
                 storeRecords();
                 hasFailed = false;
             } catch (InterruptedException _) {
@@ -92,7 +98,23 @@ public final class AuditWriter {
         }
     }
 
+    private void awaitNextPoll() throws InterruptedException {
+        for (int index = 0; index < SIZE_CHECK_COUNT; index++) {
+            Thread.sleep(POLL_INTERVAL.dividedBy(SIZE_CHECK_COUNT));
+            if (isWriter && Blocking.awaitFuture(readPositions(controlPlane)).byteCount() >= PRESSURE_BYTES) {
+                return;
+            }
+        }
+    }
+
+    static CompletableFuture<ReadResult.AuditRecords> readPositions(ControlPlane controlPlane) {
+        return controlPlane.readState(
+                new ReadRequest.ListAuditRecords("", /* takesOver= */ false), ReadResult.AuditRecords.class);
+    }
+
     private void storeRecords() {
+        // It stays false after a failure, so that the next attempt waits for a whole interval.
+        isWriter = false;
         ReadResult.AuditRecords page;
         do {
             page = Blocking.awaitFuture(controlPlane.readState(
@@ -105,7 +127,8 @@ public final class AuditWriter {
             if (!page.records().isEmpty()) {
                 storePage(page);
             }
-        } while (page.isWriter() && page.isUnderPressure());
+        } while (!page.records().isEmpty() && page.byteCount() >= PRESSURE_BYTES);
+        isWriter = page.isWriter();
         if (page.isWriter()
                 && sinceExpiry.elapsed().compareTo(Comparators.min(retention.dividedBy(2), MAX_EXPIRY_INTERVAL)) > 0) {
             sinceExpiry.reset().start();
