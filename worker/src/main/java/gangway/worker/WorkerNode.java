@@ -127,7 +127,7 @@ public final class WorkerNode implements AutoCloseable {
                 options.resultCacheBytes());
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(managers::getAddresses, registration);
-        LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses);
+        LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses, /* isWorker= */ true);
         queries = new QueryRegistry(
                 endpoint,
                 links,

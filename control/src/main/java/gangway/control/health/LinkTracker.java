@@ -7,6 +7,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -37,6 +38,12 @@ public final class LinkTracker {
     static final int MIN_PROBES_PER_TICK = 4;
 
     static final int MAX_PROBES_PER_TICK = 64;
+
+    /**
+     * All workers together probe one worker about this often at most. They all wait for a worker whose link is overloaded, and
+     * its answers would otherwise displace its pages.
+     */
+    private static final int MAX_PROBES_PER_TARGET_AND_TICK = 20;
 
     /** Halves the timeout in 7 s of traffic. */
     private static final double TIMEOUT_DECAY_PER_TICK = 0.98;
@@ -75,6 +82,12 @@ public final class LinkTracker {
     }
 
     private final Network network;
+    private final boolean isWorker;
+
+    /** The tick of the latest probe, for each worker that was ever watched. */
+    private final Map<Integer, Long> probeTicksByWorker = new HashMap<>();
+
+    private long tickCount;
 
     /** In order of creation, so that the longest silence is probed first. */
     private final Map<Integer, Link> linksByWorker = new LinkedHashMap<>();
@@ -83,13 +96,18 @@ public final class LinkTracker {
 
     private double hostTimeoutTicks = (double) SILENT_HOST_TIMEOUT_TICKS;
 
-    public LinkTracker(Network network) {
+    /** A coordinator is often the only node that waits for a worker, so only the tracker of a worker limits its probes of one link. */
+    public LinkTracker(Network network, boolean isWorker) {
+        this.isWorker = isWorker;
         this.network = network;
     }
 
     /** Watches the link until a byte arrives or, once it has needed a probe, until one is answered in time. */
     public void watchLink(int workerIndex) {
-        linksByWorker.computeIfAbsent(workerIndex, _ -> new Link());
+        linksByWorker.computeIfAbsent(workerIndex, _ -> {
+            probeTicksByWorker.putIfAbsent(workerIndex, Long.MIN_VALUE);
+            return new Link();
+        });
     }
 
     public void forgetLink(int workerIndex) {
@@ -97,6 +115,7 @@ public final class LinkTracker {
     }
 
     public void advanceTick() {
+        tickCount++;
         Set<String> heardHosts = new HashSet<>();
         boolean hasHealthyLink = linksByWorker.entrySet().removeIf(entry -> {
             boolean hasReceived = network.hasReceived(entry.getKey());
@@ -113,16 +132,32 @@ public final class LinkTracker {
             hostTimeoutTicks =
                     Math.max((double) SILENT_HOST_TIMEOUT_TICKS, HOST_TIMEOUT_DECAY_PER_TICK * hostTimeoutTicks);
         }
+        sendProbes();
+    }
+
+    private void sendProbes() {
+        // A link that has long been broken is no sign of a new fault, and stays broken for as long as its worker is
+        // away.
         long suspectCount = linksByWorker.values().stream()
-                .filter(link -> link.unansweredTicks > 0 || link.isSlow)
+                .filter(link -> (link.unansweredTicks > 0 || link.isSlow) && link.unansweredTicks < MAX_TIMEOUT_TICKS)
                 .count();
-        linksByWorker.entrySet().stream()
-                .filter(entry -> needsProbe(entry.getValue()))
-                .limit(Math.min(MAX_PROBES_PER_TICK, MIN_PROBES_PER_TICK * (1 + 2 * suspectCount)))
-                .forEach(entry -> {
-                    entry.getValue().probe = network.sendProbe(entry.getKey());
-                    entry.getValue().probeAgeTicks = 0;
-                });
+        long remainingCount = Math.min(MAX_PROBES_PER_TICK, MIN_PROBES_PER_TICK * (1 + 2 * suspectCount));
+        long latestAllowedTick = tickCount - getMinProbeIntervalTicks();
+        for (Map.Entry<Integer, Link> entry : linksByWorker.entrySet()) {
+            Link link = entry.getValue();
+            if (needsProbe(link)
+                    && (link.probe != null || probeTicksByWorker.getOrDefault(entry.getKey(), 0L) <= latestAllowedTick)
+                    && (link.unansweredTicks >= MAX_TIMEOUT_TICKS || remainingCount-- > 0)) {
+                link.probe = network.sendProbe(entry.getKey());
+                link.probeAgeTicks = 0;
+                probeTicksByWorker.put(entry.getKey(), tickCount);
+            }
+        }
+    }
+
+    /** Returns the time after an answered probe in which its link gets no other. */
+    private long getMinProbeIntervalTicks() {
+        return isWorker ? probeTicksByWorker.size() / MAX_PROBES_PER_TARGET_AND_TICK : 0;
     }
 
     /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
@@ -180,7 +215,9 @@ public final class LinkTracker {
             return !hasReceived;
         }
         link.unansweredTicks = hasReceived ? 0 : link.unansweredTicks + 1;
-        if (++link.probeAgeTicks <= MIN_TIMEOUT_TICKS && link.probe.state() == Future.State.SUCCESS) {
+        boolean isTimely = ++link.probeAgeTicks <= MIN_TIMEOUT_TICKS;
+        if (link.probe.state() == Future.State.SUCCESS
+                && (isTimely || link.probeAgeTicks < getMinProbeIntervalTicks())) {
             return false;
         }
         link.isSlow |= link.probeAgeTicks >= MIN_TIMEOUT_TICKS;

@@ -10,15 +10,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LinkTrackerTest implements LinkTracker.Network {
     private static final int WORKER = 7;
 
-    private final LinkTracker tracker = new LinkTracker(this);
+    private final LinkTracker tracker = new LinkTracker(this, /* isWorker= */ true);
+    private final List<Integer> probedWorkers = new ArrayList<>();
     private final Set<Integer> sendingWorkers = new HashSet<>();
     private final List<CompletableFuture<Boolean>> probes = new ArrayList<>();
 
@@ -93,6 +96,46 @@ final class LinkTrackerTest implements LinkTracker.Network {
         assertThat(probes).hasSize(2);
     }
 
+    /** The workers 0 to 7 are lost, and a query waits for all others, which answer at once. */
+    @Test
+    void returnsToFewProbesWhileAHostStaysLost() {
+        int earlierProbeCount = 0;
+        for (int tick = 0; tick < 200; tick++) {
+            earlierProbeCount = tick == 100 ? probes.size() : earlierProbeCount;
+            IntStream.range(0, 400).forEach(tracker::watchLink);
+            tracker.advanceTick();
+            answerProbes(workerIndex -> workerIndex >= 8);
+        }
+
+        assertThat(probes.size() - earlierProbeCount).isEqualTo(100 * LinkTracker.MIN_PROBES_PER_TICK);
+        assertThat(tracker.findBrokenLinks(Duration.ZERO)).hasSize(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void probesOneOfManyPeersRarelyWhileItAnswers(int answerTicks) {
+        IntStream.range(0, 400).forEach(tracker::watchLink);
+        IntStream.range(0, 400).forEach(tracker::forgetLink);
+
+        for (int tick = 1; tick <= 100; tick++) {
+            tracker.watchLink(WORKER);
+            tracker.advanceTick();
+            if (tick % answerTicks == 0) {
+                answerProbes(_ -> true);
+            }
+        }
+
+        assertThat(probes).hasSize(5);
+    }
+
+    private void answerProbes(IntPredicate isAnswering) {
+        for (int index = 0; index < probes.size(); index++) {
+            if (isAnswering.test(probedWorkers.get(index))) {
+                probes.get(index).complete(true);
+            }
+        }
+    }
+
     @Test
     void probesMoreLinksOnlyWhileProbesGetNoAnswer() {
         IntStream.range(0, 400).forEach(tracker::watchLink);
@@ -148,6 +191,7 @@ final class LinkTrackerTest implements LinkTracker.Network {
 
     @Override
     public Future<?> sendProbe(int workerIndex) {
+        probedWorkers.add(workerIndex);
         probes.add(new CompletableFuture<>());
         return probes.getLast();
     }

@@ -48,7 +48,7 @@ public final class WorkerDirectory {
     public WorkerDirectory(RpcEndpoint endpoint, NodeConfig config, ControlPlane controlPlane) {
         this.endpoint = endpoint;
         catalog = controlPlane::getCatalog;
-        links = new LinkMonitor(endpoint, controlPlane::getManagerAddresses);
+        links = new LinkMonitor(endpoint, controlPlane::getManagerAddresses, /* isWorker= */ false);
         usesTls = config.credentials() != null;
     }
 

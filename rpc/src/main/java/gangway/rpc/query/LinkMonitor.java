@@ -42,27 +42,30 @@ public final class LinkMonitor {
     private @Nullable HealthReport sentEvidence;
     private long sentAtMillis;
 
-    public LinkMonitor(RpcEndpoint endpoint, Supplier<List<NodeAddress>> managers) {
+    public LinkMonitor(RpcEndpoint endpoint, Supplier<List<NodeAddress>> managers, boolean isWorker) {
         this.endpoint = endpoint;
         this.managers = managers;
         answerProbes(endpoint);
-        tracker = new LinkTracker(new LinkTracker.Network() {
-            @Override
-            public boolean hasReceived(int workerIndex) {
-                return !endpoint.isSilentSince(getAddress(workerIndex), previousTickNanos);
-            }
+        tracker = new LinkTracker(
+                new LinkTracker.Network() {
+                    @Override
+                    public boolean hasReceived(int workerIndex) {
+                        return !endpoint.isSilentSince(getAddress(workerIndex), previousTickNanos);
+                    }
 
-            @Override
-            public @Nullable String findRemoteHost(int workerIndex) {
-                String host = getAddress(workerIndex).host();
-                return host.equals(endpoint.getLocalAddress().host()) ? null : host;
-            }
+                    @Override
+                    public @Nullable String findRemoteHost(int workerIndex) {
+                        String host = getAddress(workerIndex).host();
+                        return host.equals(endpoint.getLocalAddress().host()) ? null : host;
+                    }
 
-            @Override
-            public Future<?> sendProbe(int workerIndex) {
-                return endpoint.request(getAddress(workerIndex), new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT);
-            }
-        });
+                    @Override
+                    public Future<?> sendProbe(int workerIndex) {
+                        return endpoint.request(
+                                getAddress(workerIndex), new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT);
+                    }
+                },
+                isWorker);
     }
 
     public static void answerProbes(RpcEndpoint endpoint) {
