@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             RandomFaultsCommand.class,
             LayoutFaultsCommand.class,
+            ObjectStorageFaultsCommand.class,
             ReclaimCommand.class,
             PeakFailureCommand.class,
             RackFaultsCommand.class,

@@ -5,6 +5,7 @@ import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.injector.FaultSchedule;
 import gangway.tests.faults.injector.ProcessCluster;
 import gangway.tests.faults.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -42,8 +43,10 @@ final class LocalRun {
             RunOptions options, int managerCount, int workerCount, Consumer<Workload> addClients, Scenario scenario)
             throws Exception {
         ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, workerCount, WORKER_THREADS, JVM_OPTIONS);
+        List<String> variables = new ArrayList<>(List.of(CACHE_VARIABLE));
+        options.nodeEnvironment.forEach((name, value) -> variables.add(name + "=" + value));
         try (HistoryFile history = new HistoryFile(options.directory);
-                ProcessCluster cluster = new ProcessCluster(options.directory, shape, CACHE_VARIABLE)) {
+                ProcessCluster cluster = new ProcessCluster(options.directory, shape, variables)) {
             cluster.startNodes();
             try (Workload workload =
                     new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {

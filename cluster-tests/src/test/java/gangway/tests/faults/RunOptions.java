@@ -1,6 +1,7 @@
 package gangway.tests.faults;
 
 import java.nio.file.Path;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options of every command that runs the workload. */
@@ -19,4 +20,7 @@ final class RunOptions {
 
     @Option(names = "--noisy-team", description = "Adds a team that exhausts the memory of coordinators and workers.")
     boolean hasNoisyTeam;
+
+    /** Variables that a command adds to the environment of every node. */
+    Map<String, String> nodeEnvironment = Map.of();
 }

@@ -48,17 +48,17 @@ public final class ProcessCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(() -> nodes.forEach(NodeProcess::killProcess));
     private final Path directory;
     private final Shape shape;
-    private final String variable;
+    private final List<String> variables;
     private final ClusterEndpoints endpoints;
 
     /** Defines a cluster without a result cache, for timings. */
     public ProcessCluster(Path directory, Shape shape) throws IOException {
-        this(directory, shape, "GANGWAY_RESULT_CACHE_SIZE=0");
+        this(directory, shape, List.of("GANGWAY_RESULT_CACHE_SIZE=0"));
     }
 
-    /** {@code variable} is a {@code NAME=value} for the environment of every node. */
-    public ProcessCluster(Path directory, Shape shape, String variable) throws IOException {
-        this.variable = variable;
+    /** Each of {@code variables} is a {@code NAME=value} for the environment of every node. */
+    public ProcessCluster(Path directory, Shape shape, List<String> variables) throws IOException {
+        this.variables = variables;
         this.directory = directory.toAbsolutePath();
         this.shape = shape;
         endpoints = new ClusterEndpoints(
@@ -196,12 +196,12 @@ public final class ProcessCluster implements AutoCloseable {
         List<String> command = new ArrayList<>(List.of(
                 "env",
                 "GANGWAY_QUERY_HISTORY_RETENTION=400 days",
-                variable,
                 "JAVA_HOME=" + System.getProperty("java.home"),
                 shape.installation().resolve("bin/run-node").toString(),
                 shape.installation().resolve("cli/target/lib").toString(),
                 role.toString(),
                 "shared-core"));
+        command.addAll(1, variables);
         command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms64m", "-Xmx1g"));
         command.addAll(shape.jvmOptions());
         command.addAll(List.of("--", "--managers=" + String.join(",", managers), "--port=" + port));

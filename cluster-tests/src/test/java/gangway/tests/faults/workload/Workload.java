@@ -16,6 +16,8 @@ import gangway.benchmark.monthend.WorkloadSize;
 import gangway.tests.faults.history.Event;
 import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.workload.SqlSession.Reply;
+import gangway.tests.fixture.ObjectStoreServer;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -49,7 +51,7 @@ public final class Workload implements AutoCloseable {
                 WHERE state <> 'in_sync'""";
 
     private interface Step {
-        void runStep(SqlSession session) throws InterruptedException;
+        void runStep(SqlSession session) throws Exception;
     }
 
     private record Client(String team, IntSupplier coordinatorIndexes, int delayMillis, Step step) {}
@@ -66,6 +68,7 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> runningClients = new ArrayList<>();
     private final List<Client> extraClients = new ArrayList<>();
+    private final List<String> extraSchema = new ArrayList<>();
     private List<String> teams = List.of();
     private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS;
     private HotKeyClient hotKeys;
@@ -118,6 +121,19 @@ public final class Workload implements AutoCloseable {
         }
         hotKeys = new HotKeyClient(history, administration);
         extraClients.add(new Client("admin", endpoints::drawCoordinatorIndex, 1000, hotKeys::runStep));
+    }
+
+    /** Adds clients that take backups, and that copy from and to {@code server}. It precedes {@link #startClients}. */
+    public void addObjectStorageClients(ObjectStoreServer server, Path directory) {
+        IntSupplier anyCoordinator = endpoints::drawCoordinatorIndex;
+        ObjectCopyClients copies = new ObjectCopyClients(history, writes, server, directory);
+        BackupClient backups = new BackupClient(endpoints, history, writes, server, directory);
+        extraSchema.addAll(ObjectCopyClients.SCHEMA);
+        extraSchema.add(BackupClient.SCHEMA);
+        extraClients.addAll(List.of(
+                new Client("importer", anyCoordinator, 300, copies::loadBatch),
+                new Client("exporter", anyCoordinator, 300, copies::exportBatches),
+                new Client("admin", anyCoordinator, 1000, _ -> backups.runStep())));
     }
 
     /** Adds a team that exhausts the memory of coordinators and workers. It precedes {@link #startClients}. */
@@ -240,7 +256,8 @@ public final class Workload implements AutoCloseable {
 
     private void createSchema() throws SQLException {
         try (Connection connection = endpoints.openConnection(0, "admin")) {
-            for (String sql : Iterables.concat(ReadClients.SCHEMA, WriteClients.SCHEMA, List.of(ClaimClients.SCHEMA))) {
+            for (String sql : Iterables.concat(
+                    ReadClients.SCHEMA, WriteClients.SCHEMA, List.of(ClaimClients.SCHEMA), extraSchema)) {
                 SqlSession.executeUpdate(connection, sql);
             }
             for (String team : teams) {

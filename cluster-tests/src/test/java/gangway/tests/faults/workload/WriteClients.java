@@ -17,6 +17,8 @@ import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.workload.SqlSession.Reply;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,6 +41,10 @@ final class WriteClients {
             "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n",
             "CREATE TABLE keyed_counters (id int PRIMARY KEY, total bigint) WITH (shards = 5)",
             "INSERT INTO keyed_counters SELECT * FROM counters");
+
+    static final String ALL_ENTRIES_SQL = """
+            SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries UNION ALL SELECT * FROM inbox
+            UNION ALL SELECT * FROM keyed_entries""";
 
     private static final int RECENT_BATCH_COUNT = 20;
     /**
@@ -173,16 +179,30 @@ final class WriteClients {
     }
 
     BatchRead queryBatches(SqlSession session, long firstBatchId) {
-        Reply<List<BatchRows>> reply = session.queryRows(
-                """
-                SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
-                       count(*) FILTER (WHERE note IS DISTINCT FROM %s)
-                FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries UNION ALL SELECT * FROM inbox
-                    UNION ALL SELECT * FROM keyed_entries) e
-                WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, firstBatchId),
-                row -> new BatchRows(
-                        row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6)));
+        Reply<List<BatchRows>> reply =
+                session.queryRows(formatBatchQuery(ALL_ENTRIES_SQL, firstBatchId), WriteClients::readBatchRows);
         return new BatchRead(reply.call(), firstBatchId, reply.value());
+    }
+
+    static String formatBatchQuery(String entriesSql, long firstBatchId) {
+        return """
+                SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
+                    count(*) FILTER (WHERE note IS DISTINCT FROM %s)
+                FROM (%s) e
+                WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, entriesSql, firstBatchId);
+    }
+
+    static BatchRows readBatchRows(ResultSet row) throws SQLException {
+        return new BatchRows(row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6));
+    }
+
+    long allocateBatchId() {
+        return nextBatchId.getAndIncrement();
+    }
+
+    /** Sends {@code sql}, which inserts the batch, on two connections with one request id. */
+    void insertBatchTwice(SqlSession session, long batchId, String sql) {
+        var _ = sendStatementTwice(session, batchId, BatchState.INSERTED, sql);
     }
 
     void incrementCounters(SqlSession session) {
@@ -318,7 +338,7 @@ final class WriteClients {
         return "INSERT INTO " + table + " " + formatRowQuery(batchId, firstRowIndex, lastRowIndex);
     }
 
-    private static String formatRowQuery(long batchId, int firstRowIndex, int lastRowIndex) {
+    static String formatRowQuery(long batchId, int firstRowIndex, int lastRowIndex) {
         return """
                 SELECT batch_id, row_index, 1 AS version, %s AS note
                 FROM (SELECT %s AS batch_id, n AS row_index FROM generate_series(%s, %s) n) row_keys""".formatted(NOTE_SQL, batchId, firstRowIndex, lastRowIndex);
