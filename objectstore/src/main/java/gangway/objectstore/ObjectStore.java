@@ -72,6 +72,18 @@ public final class ObjectStore {
                 Boolean.TRUE.equals(response.isTruncated()) ? response.nextContinuationToken() : null);
     }
 
+    /** Lists all objects whose keys start with {@code prefix}. */
+    public List<StoredObject> listAllObjects(String prefix) {
+        List<StoredObject> objects = new ArrayList<>();
+        String token = null;
+        do {
+            Page page = listObjects(prefix, token, PAGE_OBJECT_COUNT);
+            objects.addAll(page.objects());
+            token = page.nextToken();
+        } while (token != null);
+        return objects;
+    }
+
     /** Returns the object that has {@code key}, or null. */
     public @Nullable StoredObject findObject(String key) {
         return listObjects(key, null, PAGE_OBJECT_COUNT).objects().stream()

@@ -15,6 +15,7 @@ import gangway.coordinator.backup.BackupTable;
 import gangway.plan.external.ExternalUnit.SegmentCopy;
 import gangway.plan.external.StoredObject;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -152,6 +153,11 @@ public final class BackupCommand implements Callable<Integer> {
                             .forEach(error -> System.err.println("Cannot copy a segment: " + error));
                     return new CopiedState(manifest, outcome);
                 }
+            } catch (NoSuchFileException exception) {
+                // The backup that takes a version's number deletes the temporary files under it.
+                throw repository.listVersions().ceilingKey(version) == null
+                        ? exception
+                        : repository.createOvertakenError();
             } catch (SQLException exception) {
                 if (isLastState || !BackupClient.hasState(exception, SqlState.SERIALIZATION_FAILURE)) {
                     throw exception;

@@ -1,5 +1,7 @@
 package gangway.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.SqlException;
 import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
@@ -72,10 +74,14 @@ record BackupRepository(BackupStore store) {
         // A later version may have pruned another one of this number, with segments that this one needs.
         if (!isOwn || versions.lastKey() != version) {
             store.deleteObjects(isOwn ? List.of(key) : List.of());
-            throw new IOException(
-                    "another backup to %s has finished meanwhile, so this one was not saved".formatted(store));
+            throw createOvertakenError();
         }
         deleteUnusedSegments(Map.of(getGeneration(manifest), listFiles(manifest)), version, version);
+    }
+
+    IOException createOvertakenError() {
+        return new IOException(
+                "another backup to %s has finished meanwhile, so this one was not saved".formatted(store));
     }
 
     static String formatSegmentKey(BackupManifest manifest, int version, FileId file) {
@@ -90,6 +96,7 @@ record BackupRepository(BackupStore store) {
         try {
             BackupManifest base = previous == null ? null : readManifest(previous);
             if (base != null && getGeneration(base).equals(getGeneration(manifest))) {
+                requireSameHistory(base, manifest);
                 previousFiles = listFiles(base);
             } else if (base != null) {
                 System.out.println(
@@ -106,6 +113,20 @@ record BackupRepository(BackupStore store) {
             }
         }
         return objects;
+    }
+
+    /** A cluster whose disks were all reverted or cloned keeps its generation, and gives the ids of later segments to other rows. */
+    private void requireSameHistory(BackupManifest earlier, BackupManifest later) throws IOException {
+        Map<FileId, Long> laterSizes = listFileSizes(later);
+        if (requireNonNull(earlier.origin()).catalogVersion()
+                        > requireNonNull(later.origin()).catalogVersion()
+                || listFileSizes(earlier).entrySet().stream()
+                        .anyMatch(file ->
+                                !file.getValue().equals(laterSizes.getOrDefault(file.getKey(), file.getValue())))) {
+            throw new IOException(
+                    "the cluster has another history than the previous version in %s, as after its disks were reverted or cloned; back it up to a new destination"
+                            .formatted(store));
+        }
     }
 
     /** Returns the newest copy of each segment of the manifest's generation. A damaged segment is copied again by a later version. */
@@ -202,10 +223,12 @@ record BackupRepository(BackupStore store) {
     }
 
     private static Set<FileId> listFiles(BackupManifest manifest) {
-        Set<FileId> files = new HashSet<>();
-        for (BackupTable table : manifest.tables()) {
-            table.forEachSegment((file, _) -> files.add(file));
-        }
-        return files;
+        return listFileSizes(manifest).keySet();
+    }
+
+    private static Map<FileId, Long> listFileSizes(BackupManifest manifest) {
+        Map<FileId, Long> sizes = new HashMap<>();
+        manifest.tables().forEach(table -> table.forEachSegment(sizes::put));
+        return sizes;
     }
 }

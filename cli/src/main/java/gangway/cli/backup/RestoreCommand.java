@@ -90,7 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
         client.executeSql("SET idle_in_transaction_session_timeout = 0");
         connection.setAutoCommit(false);
         if (selection == null) {
-            restoreEverything(client, repository, manifest, objects);
+            restoreEverything(client, repository, version, manifest, objects);
             System.out.println("Restored version " + BackupCommand.describeVersion(version, manifest));
             return;
         }
@@ -110,6 +110,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private static void restoreEverything(
             BackupClient client,
             BackupRepository repository,
+            int version,
             BackupManifest manifest,
             Map<FileId, StoredObject> objects)
             throws IOException, SQLException {
@@ -127,6 +128,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 case DAMAGED -> damagedNames.add(table.definition().name());
                 case OVERSIZED -> oversizedNames.add(table.definition().name());
             }
+        }
+        // Pruning deletes the manifest before the segments.
+        if (!damagedNames.isEmpty() && !repository.listVersions().containsKey(version)) {
+            throw new IOException("nothing was restored from %s: version %s was pruned meanwhile"
+                    .formatted(repository.store(), version));
         }
         importDefinitions(client, manifest).forEach(System.out::println);
         for (QualifiedName name : Iterables.concat(damagedNames, oversizedNames)) {

@@ -203,6 +203,51 @@ class BackupVersionsTest {
     }
 
     @Test
+    void givesATableThatIsRestoredBesideItsOriginalItsOwnSequenceName() throws Exception {
+        cluster.executeSql("CREATE TABLE books.ports (id serial)");
+        runCommand("backup", Destination.LOCATION).requireSuccess();
+        runCommand("restore", Destination.LOCATION, "--table=books.ports", "--as=ports_copy")
+                .requireSuccess();
+
+        cluster.queryRows("SELECT setval(pg_get_serial_sequence('books.ports', 'id'), 100)");
+        cluster.queryRows("SELECT setval(pg_get_serial_sequence('books.ports_copy', 'id'), 5)");
+
+        assertThat(cluster.queryRows("INSERT INTO books.ports DEFAULT VALUES RETURNING id"))
+                .containsExactly("101");
+        assertThat(cluster.queryRows("INSERT INTO books.ports_copy DEFAULT VALUES RETURNING id"))
+                .containsExactly("6");
+    }
+
+    /** Such a cluster has the same id and recovery generation, and gives the ids of the lost writes to others. */
+    @Test
+    void refusesAClusterThatWasRevertedToBeforeThePreviousVersion(@TempDir Path images) throws Exception {
+        try (TestCluster source = TestCluster.start("--managers=1", "--coordinators=1", "--workers=1")) {
+            source.stopCluster();
+            runProgram("cp", "-a", source.getDirectory() + "/.", images.toString());
+            source.startCluster();
+            for (int index = 0; index < 20; index++) {
+                source.executeSql("CREATE TABLE lost_%s AS SELECT 1 AS n".formatted(index));
+            }
+            runCommand("backup", source, Destination.DIRECTORY).requireSuccess();
+            source.stopCluster();
+            runProgram("rm", "-r", source.getDirectory().toString());
+            runProgram("cp", "-a", images.toString(), source.getDirectory().toString());
+            source.startCluster();
+
+            assertThat(runCommand("backup", source, Destination.DIRECTORY, "--keep=1")
+                            .output())
+                    .contains("has another history than the previous version");
+            assertThat(listFileSizes(Destination.DIRECTORY))
+                    .containsKey("manifest")
+                    .doesNotContainKey("manifest.2");
+        }
+    }
+
+    private static void runProgram(String... command) {
+        GangwayCommand.runProcess(new ProcessBuilder(command)).requireSuccess();
+    }
+
+    @Test
     void uploadsALargeSegmentAndALargeManifestInParts() throws Exception {
         cluster.executeSql(
                 "CREATE TABLE books.large WITH (shards = 1) AS SELECT n AS id, md5(n::text) || md5(n || 'x') AS note FROM generate_series(1, 1300000) n");
@@ -352,6 +397,26 @@ class BackupVersionsTest {
         assertThat(listFileSizes(Destination.LOCATION).keySet())
                 .filteredOn(key -> key.contains("manifest"))
                 .containsExactly(prefix + "manifest.3");
+    }
+
+    @Test
+    void restoresNothingOfAVersionThatIsPrunedMeanwhile() throws Exception {
+        cluster.executeSql("CREATE TABLE books.intact AS SELECT 7 AS n");
+        runCommand("backup", Destination.LOCATION).requireSuccess();
+        cluster.executeSql("VACUUM FULL books.charges");
+        AtomicBoolean isPruned = new AtomicBoolean();
+        server.getProxy().setPolicy(request -> {
+            if (request.matches("GET \\S+prefix=\\S+segments.*") && !isPruned.getAndSet(true)) {
+                runCommand("backup", Destination.LOCATION, "--keep=1").requireSuccess();
+                dropEverything();
+            }
+            return Fault.NONE;
+        });
+
+        assertThat(runCommand("restore", Destination.LOCATION).output())
+                .contains("nothing was restored", "version 1 was pruned");
+        assertThat(cluster.queryRows("SELECT to_regclass('books.intact') IS NULL"))
+                .containsExactly("t");
     }
 
     @Test

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "object-storage", description = "Like random, with backups, and with COPY from and to object storage.")
+@Command(name = "object-storage", description = "Like layout, with backups, and with COPY from and to object storage.")
 final class ObjectStorageFaultsCommand implements Callable<Integer> {
     @Mixin
     RunOptions options;
@@ -28,6 +28,7 @@ final class ObjectStorageFaultsCommand implements Callable<Integer> {
                     /* managerCount= */ 3,
                     workload -> {
                         workload.addTransactionClients();
+                        workload.addLayoutClients();
                         workload.addObjectStorageClients(server, options.directory);
                     },
                     (_, schedule) -> schedule.runRandomFaults(faultCount)));

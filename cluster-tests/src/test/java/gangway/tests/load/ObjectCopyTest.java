@@ -424,6 +424,99 @@ class ObjectCopyTest {
                 .containsExactly("2");
     }
 
+    /** The load lists the one file that is published, and looks for the marker only after the export has finished. */
+    @Test
+    void refusesAnExportThatWasListedWhileItWasBeingPublished() throws Exception {
+        executeSql("INSERT INTO charges SELECT n, md5(n::text) FROM generate_series(1, 300000) n");
+        AtomicBoolean hasPublished = new AtomicBoolean();
+        CountDownLatch release = new CountDownLatch(1);
+        FutureTask<Boolean> export = new FutureTask<>(() -> {
+            cluster.executeSql(expandPrefix("COPY charges TO '@/export/' (FORMAT parquet)"));
+            return true;
+        });
+        server.getProxy().setPolicy(request -> {
+            if (request.matches("POST \\S+uploadId.*") && hasPublished.getAndSet(true)) {
+                release.await();
+            } else if (request.matches("GET \\S+prefix=\\S+INCOMPLETE.*")) {
+                release.countDown();
+                export.get();
+            }
+            return Fault.NONE;
+        });
+        Thread.startVirtualThread(export);
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(server.listObjects(prefix + "export/part-")).hasSize(1));
+
+        assertError("COPY charges FROM '@/export/part-*' (FORMAT parquet)", "55000", "being published");
+        assertThat(executeSql("COPY charges FROM '@/export/part-*' (FORMAT parquet)"))
+                .isEqualTo(300_000);
+    }
+
+    @Test
+    void leavesTheMarkerIfTheCoordinatorIsKilledWhileItPublishes() throws Exception {
+        executeSql("INSERT INTO charges SELECT n, md5(n::text) FROM generate_series(1, 300000) n");
+        AtomicBoolean hasPublished = new AtomicBoolean();
+        server.getProxy()
+                .setPolicy(request -> request.matches("POST \\S+uploadId.*") && hasPublished.getAndSet(true)
+                        ? Fault.THROTTLING
+                        : Fault.NONE);
+        CompletableFuture<Void> export = CompletableFuture.runAsync(
+                () -> assertError("COPY charges TO '@/export/' (FORMAT parquet)", "08"), Thread::startVirtualThread);
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(server.listObjects(prefix + "export/part-")).hasSize(1));
+        cluster.killNode("coordinator-0");
+        export.join();
+        server.getProxy().setPolicy(_ -> Fault.NONE);
+        cluster.startNode("coordinator-0");
+        connection = cluster.openConnection(0, "finance");
+
+        for (String pattern : List.of("", "export/", "*/part-*")) {
+            assertError("COPY charges FROM '@/%s' (FORMAT parquet)".formatted(pattern), "55000", "was interrupted");
+        }
+        assertError("COPY charges TO '@/export/' (FORMAT parquet)", "58P02", "already has objects");
+    }
+
+    /** A store that keeps keys as paths would turn the object into a directory. */
+    @Test
+    void refusesAnExportUnderTheKeyOfAnObject() throws Exception {
+        writeParquet("a.parquet", "SELECT 1 AS id");
+
+        assertError("COPY charges TO '@/a.parquet/' (FORMAT parquet)", "58P02", "a.parquet is an object");
+        assertError("COPY charges TO '@/a.parquet/b/' (FORMAT parquet)", "58P02", "a.parquet is an object");
+        assertThat(executeSql("COPY charges FROM '@/' (FORMAT parquet)")).isEqualTo(1);
+    }
+
+    @Test
+    void keepsAJsonNullInAList() throws Exception {
+        executeSql("CREATE TABLE other (documents jsonb[])");
+        executeSql("COPY (SELECT ARRAY['null'::jsonb, NULL, '[1]'] AS documents) TO '@/' (FORMAT parquet)");
+
+        executeSql("COPY other FROM '@/' (FORMAT parquet)");
+
+        assertThat(queryRows("SELECT documents::text FROM other")).containsExactly("{\"null\",NULL,[1]}");
+    }
+
+    /** The large values start in the second row group, after rows that must not be loaded again. */
+    @Test
+    void loadsVeryLargeValuesThatADictionaryRepeats() throws Exception {
+        Path path = directory.resolve("dictionary.parquet");
+        GangwayCommand.runProcess(new ProcessBuilder(
+                        PostgresServer.findProgramDirectory().resolve("python").toString(), "-c", """
+                        import sys, pyarrow as pa, pyarrow.parquet as pq
+                        notes = pa.DictionaryArray.from_arrays([0] * 7001 + [1] * 2999, ["x", "y" * 400_000])
+                        pq.write_table(pa.table({"id": range(10_000), "note": notes}), sys.argv[1], row_group_size=5001)
+                        """, path.toString()))
+                .requireSuccess();
+        server.writeObject(prefix + "dictionary.parquet", Files.readAllBytes(path));
+
+        executeSql("COPY charges FROM '@/' (FORMAT parquet)");
+
+        assertThat(
+                        queryRows(
+                                "SELECT length(note), count(*), count(DISTINCT id), min(id) FROM charges GROUP BY 1 ORDER BY 1"))
+                .containsExactly("1|7001|7001|0", "400000|2999|2999|7001");
+    }
+
     @Test
     void reachesOnlyLocationsWithThePrivilege() throws Exception {
         writeParquet("a.parquet", "SELECT 1 AS id");

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
@@ -21,16 +22,20 @@ import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.syntax.AdministrationStatement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Recreates the definitions of a backup in a transaction, under new relation ids.
@@ -108,7 +113,7 @@ final class ManifestImporter {
         access.requireTeamExists(table.attributes().owner());
         logRestore("TABLE " + name);
         importTable(
-                table.definition(),
+                renameSequences(table.definition(), name),
                 name,
                 new ObjectAttributes(
                         table.attributes().owner(),
@@ -118,6 +123,30 @@ final class ManifestImporter {
                         table.attributes().revokedOwnerPrivileges(),
                         table.attributes().lastValuesBySequenceId()));
         importRetention(table, name);
+    }
+
+    /** The original table may still exist, and {@code setval} finds a sequence by its name in the schema. */
+    private TableDefinition renameSequences(TableDefinition saved, QualifiedName name) {
+        Catalog catalog = transaction.getCatalog();
+        Set<String> usedNames = new HashSet<>();
+        catalog.getRelationIdsInSchema(name.schema()).values().stream()
+                .flatMap(relationId -> Stream.ofNullable(catalog.findTable(relationId)))
+                .forEach(table -> table.sequences().forEach(sequence -> usedNames.add(sequence.name())));
+        List<ColumnSequence> sequences = new ArrayList<>();
+        for (ColumnSequence sequence : saved.sequences()) {
+            String newName = sequence.name();
+            for (int number = 1; !usedNames.add(newName); number++) {
+                newName = sequence.name() + number;
+            }
+            sequences.add(new ColumnSequence(
+                    sequence.id(),
+                    sequence.columnId(),
+                    newName,
+                    sequence.kind(),
+                    sequence.start(),
+                    sequence.increment()));
+        }
+        return saved.withConstraints(saved.constraints(), sequences);
     }
 
     private void importUser(User user) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A key or a prefix inside a location, as one statement uses it. */
 public record LocationPath(SessionState session, Location location, Bucket bucket, String key) {
@@ -76,6 +77,15 @@ public record LocationPath(SessionState session, Location location, Bucket bucke
 
     public String formatUrl() {
         return bucket.formatUrl(key);
+    }
+
+    /** Returns the location's own prefix, and each longer part of {@code prefix} that ends with a slash. */
+    List<String> listDirectories(String prefix) {
+        int rootLength = bucket.extractKey(location.url()).length();
+        return IntStream.rangeClosed(rootLength, prefix.length())
+                .filter(length -> length == rootLength || prefix.charAt(length - 1) == '/')
+                .mapToObj(length -> prefix.substring(0, length))
+                .toList();
     }
 
     ObjectStore openStore() {

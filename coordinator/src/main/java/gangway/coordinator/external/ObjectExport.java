@@ -3,7 +3,9 @@ package gangway.coordinator.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.io.ByteSource;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -16,15 +18,14 @@ import gangway.coordinator.state.SessionState;
 import gangway.formats.file.ParquetWriter;
 import gangway.objectstore.ObjectStore;
 import gangway.objectstore.Transfers;
-import gangway.plan.external.Bucket;
 import gangway.plan.external.ExportTarget;
 import gangway.plan.external.StoredObject;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ObjectExport {
     static final String MARKER_NAME = "INCOMPLETE-EXPORT.parquet";
+
+    /** Its group is the prefix of all files of one export. */
+    private static final Pattern EXPORTED_KEY =
+            Pattern.compile("((?:.*/)?part-[0-9a-f]{16}-)\\d+-\\d+\\.parquet", Pattern.DOTALL);
 
     private static final Logger LOG = LoggerFactory.getLogger(ObjectExport.class);
 
@@ -62,24 +67,48 @@ public final class ObjectExport {
                 .getBytes(UTF_8);
     }
 
-    /** Throws 55000 if {@code objects} include the marker of an export that has one of {@code files}. */
-    static void requireCompleteExports(Bucket bucket, List<StoredObject> files, List<StoredObject> objects) {
-        Set<String> keys = new HashSet<>(Lists.transform(objects, StoredObject::key));
+    /**
+     * Throws 55000 unless {@code files} has all that {@code pattern} selects of each export among them. An export may have finished since
+     * they were listed, so only a listing that follows the absence of its marker proves that.
+     */
+    static void requireCompleteExports(LocationPath path, KeyPattern pattern, List<StoredObject> files) {
+        SetMultimap<String, String> keysByPrefix = HashMultimap.create();
         for (StoredObject file : files) {
-            String directory = file.key().substring(0, file.key().lastIndexOf('/') + 1);
-            if (keys.contains(directory + MARKER_NAME)) {
-                throw new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the export to %s is still being published, or was interrupted"
-                                .formatted(bucket.formatUrl(directory)));
+            Matcher name = EXPORTED_KEY.matcher(file.key());
+            if (name.matches()) {
+                keysByPrefix.put(name.group(1), file.key());
+            } else if (file.key().equals(getDirectory(file.key()) + MARKER_NAME)) {
+                throw createIncompleteError(path, file.key());
             }
         }
+        path.callStoreForEach(List.copyOf(keysByPrefix.keySet()), (store, prefix) -> {
+            if (store.findObject(getDirectory(prefix) + MARKER_NAME) != null
+                    || store.listAllObjects(prefix).stream()
+                            .map(StoredObject::key)
+                            .filter(key -> pattern.matchesKey(key)
+                                    && EXPORTED_KEY.matcher(key).matches())
+                            .anyMatch(key -> !keysByPrefix.containsEntry(prefix, key))) {
+                throw createIncompleteError(path, prefix);
+            }
+        });
+    }
+
+    private static String getDirectory(String key) {
+        return key.substring(0, key.lastIndexOf('/') + 1);
+    }
+
+    private static SqlException createIncompleteError(LocationPath path, String key) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the export to %s was still being published, or was interrupted"
+                        .formatted(path.bucket().formatUrl(getDirectory(key))));
     }
 
     /** Returns the row count. */
     public long exportRows(
             String sql, AnalyzedQuery query, List<@Nullable Object> parameters, ParquetWriter.Codec codec) {
         path.callStore(store -> requireEmptyPrefix(store, /* allowsMarker= */ false));
+        requireNoObjectAbove();
         try {
             ExternalTickets.Export export = tickets.runExport(
                     sql,
@@ -116,6 +145,21 @@ public final class ObjectExport {
             }
         }
         return true;
+    }
+
+    /** A store that keeps keys as paths would turn such an object into a directory, and omit it from its listings. */
+    private void requireNoObjectAbove() {
+        List<String> directories = path.listDirectories(path.key());
+        path.callStoreForEach(directories.subList(1, directories.size()), (store, directory) -> {
+            StoredObject object = store.findObject(directory.substring(0, directory.length() - 1));
+            if (object != null && object.byteCount() > 0) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_FILE,
+                        "cannot export to %s, because %s is an object"
+                                .formatted(path.formatUrl(), path.bucket().formatUrl(object.key())),
+                        "An export replaces nothing. Use a new prefix.");
+            }
+        });
     }
 
     private SqlException createNotEmptyError() {

@@ -140,27 +140,22 @@ public final class ObjectImport {
                     "no object matches " + path.formatUrl(),
                     "A URL that ends with a slash stands for all files under it.");
         }
-        requirePlainFiles(files, objects, pattern.prefix);
+        requirePlainFiles(files, objects, pattern);
         return files;
     }
 
     /** Refuses the files of an unfinished export and of a table format, whose signs may also be in the directories above. */
-    private void requirePlainFiles(List<StoredObject> files, List<StoredObject> listedObjects, String prefix) {
+    private void requirePlainFiles(List<StoredObject> files, List<StoredObject> listedObjects, KeyPattern pattern) {
         List<String> probedPrefixes = new ArrayList<>();
-        int rootLength = path.bucket().extractKey(path.location().url()).length();
-        for (int length = rootLength; length <= prefix.length(); length++) {
-            if (length == rootLength || prefix.charAt(length - 1) == '/') {
-                String directory = prefix.substring(0, length);
-                LakeTables.listMetadataPrefixes().forEach(name -> probedPrefixes.add(directory + name));
-                probedPrefixes.add(directory + ObjectExport.MARKER_NAME);
-            }
+        for (String directory : path.listDirectories(pattern.prefix)) {
+            LakeTables.listMetadataPrefixes().forEach(name -> probedPrefixes.add(directory + name));
         }
         List<StoredObject> objects = Collections.synchronizedList(new ArrayList<>(listedObjects));
         path.callStoreForEach(
                 probedPrefixes,
                 (store, probed) -> objects.addAll(store.listObjects(probed, null, ObjectStore.PAGE_OBJECT_COUNT)
                         .objects()));
-        ObjectExport.requireCompleteExports(path.bucket(), files, objects);
+        ObjectExport.requireCompleteExports(path, pattern, files);
         try {
             LakeTables.requireOutsideOfTables(formatUrls(files), formatUrls(objects));
         } catch (LoadException exception) {

@@ -225,11 +225,7 @@ final class ParquetColumn {
             }
             case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
                 BinaryValues values = reader.getBinaryValues();
-                long byteCount = 0;
-                for (int index = 0; index < reader.getValueCount(); index++) {
-                    byteCount += reader.getLeafValidity().isNull(index) ? 0 : values.end(index) - values.start(index);
-                }
-                reserveBytes(byteCount);
+                reserveBytes(BoundedColumnReaders.measureBinaryValues(reader).getSum());
                 yield rowIndex ->
                         appendBinary(values.buffer(rowIndex), values.start(rowIndex), values.end(rowIndex), builder);
             }

@@ -1,7 +1,5 @@
 package gangway.formats.file;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
@@ -10,7 +8,6 @@ import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
@@ -32,7 +29,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +54,8 @@ final class ParquetFile implements SourceFile {
         THRIFT_LOGGER.setFilter(
                 record -> !record.getMessage().matches(".*ColumnMetaData\\.(key_value_metadata|encoding_stats).*"));
     }
+
+    private static final long MAX_LOAD_BATCH_BYTES = 128 << 20;
 
     private final Path path;
     private final String name;
@@ -195,7 +193,8 @@ final class ParquetFile implements SourceFile {
     @Override
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
         LoadProgress progress = new LoadProgress("Loading", path, context);
-        try (Cursor cursor = openCursor(targets, Runtime.getRuntime().availableProcessors(), 8 * Batch.MAX_ROW_COUNT)) {
+        try (Cursor cursor = openCursor(
+                targets, Runtime.getRuntime().availableProcessors(), 8 * Batch.MAX_ROW_COUNT, MAX_LOAD_BATCH_BYTES)) {
             for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
                 sink.acceptBatch(batch);
                 progress.reportProgress(cursor.readCount, rowGroups.rowCount());
@@ -204,7 +203,8 @@ final class ParquetFile implements SourceFile {
     }
 
     /** With a {@code threadCount} of 0, the cursor decodes on the calling thread. */
-    Cursor openCursor(List<CopyColumn> targets, int threadCount, int batchRowCount) throws IOException {
+    Cursor openCursor(List<CopyColumn> targets, int threadCount, int batchRowCount, long maxBatchBytes)
+            throws IOException {
         List<@Nullable FieldConverter> converters = new ArrayList<>();
         for (int index = 0; index < targets.size(); index++) {
             requireConvertible(fields.get(index), targets.get(index).type());
@@ -218,53 +218,55 @@ final class ParquetFile implements SourceFile {
                     hasPaddedPages
                             ? FastparquetFiles.openUnpaddedCopy(path, context.temporaryDirectory, decoders)
                             : ParquetFileReader.open(InputFile.of(path), decoders));
-            ParquetFileReader.ColumnReadersBuilder builder = reader.buildColumnReaders(
-                            hasSkippedFields
-                                    ? ColumnProjection.columns(fields.stream()
-                                            .map(ParquetField::getName)
-                                            .toArray(String[]::new))
-                                    : ColumnProjection.all())
-                    .batchSize(batchRowCount);
-            Range<Long> offsets = rowGroups.offsets();
-            if (!offsets.equals(RowGroupRange.WHOLE_FILE)) {
-                builder.filter(RowGroupPredicate.byteRange(offsets.lowerEndpoint(), offsets.upperEndpoint()));
-            }
-            return new Cursor(targets, converters, resources.register(builder.build()), resources);
+            BoundedColumnReaders readers =
+                    new BoundedColumnReaders(rowCount -> openReaders(reader, rowCount), batchRowCount, maxBatchBytes);
+            return new Cursor(targets, converters, resources.register(readers), resources);
         } catch (IOException | RuntimeException exception) {
             resources.close();
             throw createReadError(exception);
         }
     }
 
+    private ColumnReaders openReaders(ParquetFileReader reader, int batchRowCount) throws IOException {
+        ParquetFileReader.ColumnReadersBuilder builder = reader.buildColumnReaders(
+                        hasSkippedFields
+                                ? ColumnProjection.columns(fields.stream()
+                                        .map(ParquetField::getName)
+                                        .toArray(String[]::new))
+                                : ColumnProjection.all())
+                .batchSize(batchRowCount);
+        Range<Long> offsets = rowGroups.offsets();
+        if (!offsets.equals(RowGroupRange.WHOLE_FILE)) {
+            builder.filter(RowGroupPredicate.byteRange(offsets.lowerEndpoint(), offsets.upperEndpoint()));
+        }
+        return builder.build();
+    }
+
     /** Reads the selected row groups in the types of {@link #getBatchTypes}. */
     final class Cursor implements Closeable {
         private final List<CopyColumn> targets;
         private final List<@Nullable FieldConverter> converters;
-        private final ColumnReaders readers;
-        private final Map<Integer, ColumnReader> readersByLeafIndex = new HashMap<>();
+        private final BoundedColumnReaders readers;
         private final Closer resources;
         private long readCount;
 
         private Cursor(
                 List<CopyColumn> targets,
                 List<@Nullable FieldConverter> converters,
-                ColumnReaders readers,
+                BoundedColumnReaders readers,
                 Closer resources) {
             this.targets = targets;
             this.converters = converters;
             this.readers = readers;
             this.resources = resources;
-            for (int index = 0; index < readers.getColumnCount(); index++) {
-                ColumnReader reader = readers.getColumnReader(index);
-                readersByLeafIndex.put(reader.getColumnSchema().columnIndex(), reader);
-            }
         }
 
         /** Returns a borrowed batch, or null at the end. */
         @Nullable
         Batch readBatch() throws LoadException {
             try {
-                if (!readers.nextBatch()) {
+                int rowCount = readers.advanceBatch();
+                if (rowCount < 0) {
                     if (readCount != rowGroups.rowCount()) {
                         throw createReadError(createCountError(readCount, rowGroups.rowCount()));
                     }
@@ -272,10 +274,10 @@ final class ParquetFile implements SourceFile {
                 }
                 Vector[] vectors = new Vector[fields.size()];
                 for (int index = 0; index < vectors.length; index++) {
-                    vectors[index] = readVector(index);
+                    vectors[index] = readVector(index, rowCount);
                 }
-                readCount += readers.getRecordCount();
-                return new Batch(readers.getRecordCount(), vectors);
+                readCount += rowCount;
+                return new Batch(rowCount, vectors);
             } catch (LoadException exception) {
                 throw exception;
             } catch (IOException
@@ -284,15 +286,13 @@ final class ParquetFile implements SourceFile {
             }
         }
 
-        private Vector readVector(int fieldIndex) throws LoadException {
+        private Vector readVector(int fieldIndex, int rowCount) throws LoadException {
             ParquetField field = fields.get(fieldIndex);
             CopyColumn target = targets.get(fieldIndex);
-            int rowCount = readers.getRecordCount();
             long precedingRowCount = rowGroups.precedingRowCount() + readCount;
             IntFunction<String> locator = rowIndex -> name + ", row " + (precedingRowCount + rowIndex + 1);
             DataType type = field.getTypeFor(target.type());
-            Vector vector =
-                    field.convertBatch(target.type(), index -> requireNonNull(readersByLeafIndex.get(index)), locator);
+            Vector vector = field.convertBatch(target.type(), readers::getReader, locator);
             if (rangeIndex != null
                     && rangeIndex.name().equals(field.getName())
                     && rangeIndex.hasRowCount(fileRowCount)) {
@@ -336,7 +336,14 @@ final class ParquetFile implements SourceFile {
                 isExactNumber(source) && isExactNumber(type) && source.scale() <= FieldConverter.getMaxScale(type);
         // The server would write a large whole number with an exponent.
         boolean isFloatAsText = source.getRepresentation() == Representation.DOUBLE && Casts.isString(type.kind());
+        // A converter would read a JSON null in a list as a spelling of NULL.
+        boolean isJsonList = source.elementType() != null
+                && source.elementType().getRepresentation() == Representation.TEXT
+                && type.elementType() != null
+                && (type.elementType().kind() == TypeKind.JSON
+                        || type.elementType().kind() == TypeKind.JSONB);
         if (source.equals(type)
+                || isJsonList
                 || isExactWidening
                 || (type.getRepresentation() == Representation.TEXT && !isFloatAsText)) {
             return null;

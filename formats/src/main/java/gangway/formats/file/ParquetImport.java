@@ -30,6 +30,7 @@ public final class ParquetImport implements AutoCloseable {
     private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
     private static final int MAX_FOOTER_BYTES = 64 << 20;
     private static final long TARGET_BATCH_BYTES = 1 << 20;
+    private static final long MAX_BATCH_BYTES = 8 << 20;
 
     /** A value is held as decoded, converted, encoded for the table's parser, and parsed. */
     private static final int COPY_COUNT = 4;
@@ -126,7 +127,8 @@ public final class ParquetImport implements AutoCloseable {
                 cursor = file.openCursor(
                         matchedColumns.subList(0, file.getColumns().size()),
                         /* threadCount= */ 0,
-                        chooseBatchRowCount());
+                        chooseBatchRowCount(),
+                        MAX_BATCH_BYTES);
                 converter = new ColumnarConverter(
                         target.tableName(), source.getBatchTypes(matchedColumns), matchedColumns, target.session());
                 if (source instanceof PartitionedFile partitioned) {
