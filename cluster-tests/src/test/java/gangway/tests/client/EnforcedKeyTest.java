@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -259,6 +260,47 @@ final class EnforcedKeyTest extends ClientTestBase {
         client.assertError("42P09", "SELECT setval(pg_get_serial_sequence('moved', 'id'), 1)");
         client.assertError("42P09", "DROP INDEX moved_index");
         client.assertError("42P07", "CREATE TABLE sharing (id integer DEFAULT nextval('moved_id_seq'::regclass))");
+    }
+
+    @Test
+    void restoreGivesColumnOfPrimaryKeyItsEarlierType() throws SQLException {
+        client.execute(
+                "CREATE TABLE retyped (id integer, line integer, PRIMARY KEY (id, line)) DISTRIBUTED BY (id)",
+                "INSERT INTO retyped VALUES (1, 7)",
+                "CREATE SNAPSHOT before_retyping",
+                "ALTER TABLE retyped ALTER line TYPE text USING 'line ' || line",
+                "RESTORE TABLE retyped FOR SNAPSHOT before_retyping",
+                "DROP SNAPSHOT before_retyping");
+
+        client.assertRows("SELECT id, line + 1 FROM retyped", "1|8");
+        client.assertError("23505", "INSERT INTO retyped VALUES (1, 7)");
+        client.assertError("23502", "INSERT INTO retyped VALUES (1, NULL)");
+    }
+
+    @Test
+    void sequencesContinueAfterRestoredRows() throws SQLException {
+        client.execute(
+                "CREATE TABLE restarted (id serial, down integer GENERATED ALWAYS AS IDENTITY (INCREMENT -2), n integer)",
+                "INSERT INTO restarted (n) VALUES (1), (2), (3)",
+                "CREATE SNAPSHOT before_restart",
+                "TRUNCATE restarted RESTART IDENTITY",
+                "INSERT INTO restarted (n) VALUES (9)");
+
+        for (String expectedRow : List.of("4|-7", "5|-9")) {
+            client.execute("RESTORE TABLE restarted FOR SNAPSHOT before_restart");
+            client.assertRows("INSERT INTO restarted (n) VALUES (4) RETURNING id, down", expectedRow);
+        }
+        client.execute("DROP SNAPSHOT before_restart");
+    }
+
+    @Test
+    @ExpectedToFail("a writer does not remember the keys that DO UPDATE has inserted in earlier chunks of 32 MiB")
+    void largeUpsertThatProposesKeyTwiceHasTheErrorOfPostgres() throws SQLException {
+        client.execute("CREATE TABLE repeated (id integer PRIMARY KEY, n integer) WITH (shards = 1)");
+
+        client.assertError(
+                "21000",
+                "INSERT INTO repeated SELECT n % 200000, n FROM generate_series(0, 200000) n ON CONFLICT (id) DO UPDATE SET n = 0");
     }
 
     @Test

@@ -39,15 +39,14 @@ public record Epoch(
                 table == null ? List.of() : table.writes().getContents().writes());
     }
 
-    /** It keeps no privileges or comments, because a past read uses the present ones. */
+    /** It keeps no privileges or comments, because a past read uses the present ones. {@code RESTORE TABLE} needs the sequences. */
     Epoch close(long timeMicros, Table lastTable) {
         return new Epoch(
                 startMicros,
                 timeMicros,
                 lastTable
                         .withHistory(WriteHistory.EMPTY)
-                        .withAttributes(
-                                new ObjectAttributes(lastTable.attributes().owner())),
+                        .withAttributes(lastTable.attributes().retainOwnerAndSequences()),
                 deletedRows,
                 peakRowCount);
     }

@@ -45,6 +45,10 @@ public record ObjectAttributes(
         this(owner, Map.of(), Map.of());
     }
 
+    ObjectAttributes retainOwnerAndSequences() {
+        return new ObjectAttributes(owner, Map.of(), Map.of(), 0, Set.of(), lastValuesBySequenceId);
+    }
+
     /** Returns whether {@code role} has {@code privilege} as the owner, or by a grant to it or to everyone. */
     public boolean hasPrivilege(String role, Privilege privilege) {
         return (owner.equals(role) && !revokedOwnerPrivileges.contains(privilege))

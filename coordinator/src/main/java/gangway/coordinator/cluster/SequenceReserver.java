@@ -24,7 +24,7 @@ import java.util.concurrent.CompletionException;
 public final class SequenceReserver {
     private record SequenceKey(long tableId, int sequenceId) {}
 
-    private record Request(ColumnSequence sequence, int count, CompletableFuture<Long> firstValue) {}
+    private record Request(ColumnSequence sequence, long count, CompletableFuture<Long> firstValue) {}
 
     private final ControlPlane controlPlane;
 
@@ -36,7 +36,7 @@ public final class SequenceReserver {
     }
 
     /** Completes with the first of {@code count} consecutive values. */
-    public CompletableFuture<Long> reserveValues(long tableId, ColumnSequence sequence, int count) {
+    public CompletableFuture<Long> reserveValues(long tableId, ColumnSequence sequence, long count) {
         SequenceKey key = new SequenceKey(tableId, sequence.id());
         Request request = new Request(sequence, count, new CompletableFuture<>());
         synchronized (this) {

@@ -9,13 +9,16 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.PastTables;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.TableHistory;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.ReadPoints;
 import gangway.sql.syntax.SchemaStatement;
@@ -39,7 +42,14 @@ record TableRestoration(SessionState session, QueryRunner queries) {
             // Without a deleted row in common, two restores would both commit, and each row would exist twice.
             session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
         }
-        TableDefinition restored = past.tableId() == table.id() ? restoreColumns(table, past) : table;
+        TableDefinition restored = table;
+        if (past.tableId() == table.id()) {
+            Catalog committed = session.getServices().getControlPlane().getCatalog();
+            Table earlier = PastTables.findVersion(committed, table.id(), table.name(), past.timeMicros())
+                    .table();
+            restored = restoreColumns(table, earlier.definition());
+            advanceSequences(earlier);
+        }
         // A snapshot's table of this name may be an earlier one, with other columns.
         List<ColumnDefinition> columns = restored.columns().stream()
                 .filter(column ->
@@ -62,12 +72,25 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         return "RESTORE TABLE";
     }
 
+    /** Moves a sequence that {@code TRUNCATE} has restarted past the values of the restored rows. */
+    private void advanceSequences(Table earlier) {
+        Table table = session.getCatalogView().getCatalog().getTable(earlier.getId());
+        for (ColumnSequence sequence : table.definition().sequences()) {
+            Long earlierValue = earlier.attributes().lastValuesBySequenceId().get(sequence.id());
+            Long lastValue = table.attributes().lastValuesBySequenceId().get(sequence.id());
+            // A sequence that was added since may have the id of a dropped one.
+            if (earlierValue != null
+                    && Iterables.any(
+                            earlier.definition().sequences(),
+                            old -> old.id() == sequence.id() && old.name().equals(sequence.name()))
+                    && (lastValue == null || earlierValue.compareTo(lastValue) == Long.signum(sequence.increment()))) {
+                session.getSequences().skipValues(table, sequence, earlierValue);
+            }
+        }
+    }
+
     /** Adds the columns that were dropped since, and gives converted columns their earlier types. */
-    private TableDefinition restoreColumns(TableDefinition table, PastTable past) {
-        Catalog committed = session.getServices().getControlPlane().getCatalog();
-        TableDefinition earlier = PastTables.findVersion(committed, table.id(), table.name(), past.timeMicros())
-                .table()
-                .definition();
+    private TableDefinition restoreColumns(TableDefinition table, TableDefinition earlier) {
         Catalog catalog = session.getCatalogView().getCatalog();
         TableHistory history = catalog.history().getHistory(catalog.getTable(table.id()));
         List<ColumnDefinition> columns = new ArrayList<>(table.columns());
@@ -85,7 +108,7 @@ record TableRestoration(SessionState session, QueryRunner queries) {
                     table.nextColumnId() + links.size(),
                     present == null ? column.name() : present.name(),
                     column.type(),
-                    /* isNullable= */ true,
+                    /* isNullable= */ present == null || !isInPrimaryKey(table, present),
                     column.defaultSql(),
                     null);
             if (present != null) {
@@ -109,5 +132,12 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         TableDefinition restored = new RelationEditor(session, queries).setColumns(table, columns);
         links.forEach(session.getTransaction()::addChange);
         return restored;
+    }
+
+    private static boolean isInPrimaryKey(TableDefinition table, ColumnDefinition column) {
+        return Iterables.any(
+                table.listEnforcedKeys(),
+                key -> key.kind() == TableConstraint.KeyKind.PRIMARY_KEY
+                        && key.columnIds().contains(column.id()));
     }
 }

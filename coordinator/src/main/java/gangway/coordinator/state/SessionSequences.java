@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import com.google.common.math.LongMath;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
@@ -39,11 +40,7 @@ public final class SessionSequences {
 
     /** Returns the next {@code count} values of a sequence of {@code table}, as the transaction sees it. */
     public long[] reserveValues(Table table, ColumnSequence sequence, int count) {
-        Long firstValue = reserveUncommittedValues(table, sequence, count);
-        if (firstValue == null) {
-            firstValue = awaitCommit(getControlPlane().getSequences().reserveValues(table.getId(), sequence, count));
-        }
-        long[] values = LongStream.iterate(firstValue, value -> value + sequence.increment())
+        long[] values = LongStream.iterate(reserveRange(table, sequence, count), value -> value + sequence.increment())
                 .limit(count)
                 .toArray();
         synchronized (this) {
@@ -53,7 +50,24 @@ public final class SessionSequences {
         return values;
     }
 
-    private synchronized @Nullable Long reserveUncommittedValues(Table table, ColumnSequence sequence, int count) {
+    /** Discards the values up to {@code lastValue}, if any remain. Unlike {@link #setValue}, it never repeats another session's values. */
+    public void skipValues(Table table, ColumnSequence sequence, long lastValue) {
+        long count = Math.floorDiv(
+                LongMath.saturatedSubtract(lastValue, reserveRange(table, sequence, 1)), sequence.increment());
+        if (count > 0) {
+            long _ = reserveRange(table, sequence, count);
+        }
+    }
+
+    /** Returns the first of {@code count} values. */
+    private long reserveRange(Table table, ColumnSequence sequence, long count) {
+        Long firstValue = reserveUncommittedValues(table, sequence, count);
+        return firstValue != null
+                ? firstValue
+                : awaitCommit(getControlPlane().getSequences().reserveValues(table.getId(), sequence, count));
+    }
+
+    private synchronized @Nullable Long reserveUncommittedValues(Table table, ColumnSequence sequence, long count) {
         SequenceKey key = new SequenceKey(table.getId(), sequence.id());
         Map<SequenceKey, Long> values = findUncommittedValues(key);
         if (values == null) {

@@ -24,7 +24,7 @@ public record ColumnSequence(int id, int columnId, String name, Kind kind, long 
     }
 
     /** Returns the value {@code stepCount} steps after {@code lastValue}, which is null for an unused sequence. */
-    public long advanceValue(@Nullable Long lastValue, int stepCount) {
+    public long advanceValue(@Nullable Long lastValue, long stepCount) {
         try {
             return Math.addExact(
                     lastValue == null ? start : lastValue,
