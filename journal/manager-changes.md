@@ -62,7 +62,7 @@ Two clients ran a count in a loop, on 8 cores that other work shared. The table 
 On loopback the handover gains nothing over a kill, because a closed connection starts the election at once. It is kept because a leader that is being removed needs it anyway.
 
 `RaftSimulationTest` with changing members passed 1,700 seeds for each of one to five founders. Each of ten mutations of the new rules fails a test in `MembershipTest` or `RejoinTest`;
-three of them survived the first version of those tests. `bin/test-faults managers --seed 1 --rounds 1` found no violation with 15 faults.
+three of them survived the first version of those tests. `bin/test-faults managers --rounds 1` found no violation with seeds 1 and 2, each with 15 faults.
 
 ## Wrong guesses
 
