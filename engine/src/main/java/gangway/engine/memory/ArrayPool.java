@@ -1,9 +1,6 @@
 package gangway.engine.memory;
 
-import com.google.common.collect.Iterables;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -88,42 +85,6 @@ public final class ArrayPool<T> {
         if (isPooled(length) && length == computePooledLength(length)) {
             arraysBySizeClass.get(getSizeClass(roundLength(length))).addFirst(new WeakReference<>(array));
         }
-    }
-
-    /**
-     * Runs {@code collection} while about {@code maxBytes} of the most recently recycled arrays are strongly reachable, so that a
-     * collection that no allocation requires does not empty the pools. Returns the bytes that were retained.
-     */
-    public static long retainArraysDuring(Runnable collection, long maxBytes) {
-        List<ArrayPool<?>> pools = List.of(BYTES, INTS, LONGS);
-        long totalBytes = pools.stream()
-                .mapToLong(pool -> pool.listArrays(1, new ArrayList<>()))
-                .sum();
-        double fraction = Math.min(1, (double) maxBytes / (double) Math.max(1, totalBytes));
-        List<Object> arrays = new ArrayList<>();
-        long retainedBytes = pools.stream()
-                .mapToLong(pool -> pool.listArrays(fraction, arrays))
-                .sum();
-        collection.run();
-        Reference.reachabilityFence(arrays);
-        return retainedBytes;
-    }
-
-    /** Adds the most recently recycled {@code fraction} of each size class to {@code target}, and returns their bytes. */
-    private long listArrays(double fraction, List<Object> target) {
-        long byteCount = 0;
-        for (Deque<WeakReference<T>> references : arraysBySizeClass) {
-            references.removeIf(reference -> reference.refersTo(null));
-            for (WeakReference<T> reference :
-                    Iterables.limit(references, (int) Math.round(fraction * references.size()))) {
-                T array = reference.get();
-                if (array != null) {
-                    target.add(array);
-                    byteCount += (long) elementBytes * lengths.applyAsInt(array);
-                }
-            }
-        }
-        return byteCount;
     }
 
     private boolean isPooled(int length) {

@@ -1,6 +1,5 @@
 package gangway.worker.heap;
 
-import gangway.engine.memory.ArrayPool;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -16,9 +15,6 @@ public final class OldGenerationLimiter {
     private static final int MIN_GROWTH_FACTOR = 2;
 
     private long previousUsedBytes;
-
-    /** The free arrays that survived the last requested collection. */
-    private long pooledBytes;
 
     /** A decaying maximum of the promoted bytes, with a margin. */
     private long expectedPromotionBytes;
@@ -48,9 +44,9 @@ public final class OldGenerationLimiter {
         if (promotedBytes > 0
                 && usage.getUsed() + expectedPromotionBytes > usage.getCommitted()
                 && usage.getCommitted() < usage.getMax()
-                && usage.getUsed() - pooledBytes
-                        >= MIN_GROWTH_FACTOR * (pool.getCollectionUsage().getUsed() - pooledBytes)) {
-            pooledBytes = ArrayPool.retainArraysDuring(System::gc, usage.getCommitted() / 4);
+                && usage.getUsed()
+                        >= MIN_GROWTH_FACTOR * pool.getCollectionUsage().getUsed()) {
+            System.gc();
         }
     }
 }
