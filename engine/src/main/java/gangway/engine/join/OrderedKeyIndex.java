@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
@@ -261,6 +262,10 @@ final class OrderedKeyIndex {
             long[][] words = findCells(keys.columns(), rowCount, ids);
             int count = rowCount;
             if (areCellsUnique) {
+                if (Prefetcher.exceedsCache((long) Integer.BYTES * idByRank.length)) {
+                    // The cache misses of these loads overlap. Those of the stores do not on every processor.
+                    Gatherer.gatherInts(idByRank, ids, 0, rowCount, selection, 0);
+                }
                 assignRanks(idByRank, storedCount, ids, rowCount);
             } else {
                 count = occupyRanks(idByRank, storedCount, ids, rowCount, selection);
@@ -307,7 +312,7 @@ final class OrderedKeyIndex {
         return count;
     }
 
-    /** Like {@link #occupyRanks} if no rank repeats. It reads no id, so it waits for no cache miss. */
+    /** Like {@link #occupyRanks} if no rank repeats. It depends on no stored id. */
     private static void assignRanks(int[] idByRank, int firstId, int[] ranks, int rowCount) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             idByRank[ranks[rowIndex] + 1] = firstId + rowIndex + 1;
