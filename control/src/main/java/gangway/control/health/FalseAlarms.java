@@ -42,6 +42,11 @@ final class FalseAlarms {
                 Maps.toMap(unreachableWorkers, index -> verdictMillisByWorker.getOrDefault(index, nowMillis));
     }
 
+    /** Returns the workers of the latest verdict. */
+    Set<Integer> getWorkers() {
+        return verdictMillisByWorker.keySet();
+    }
+
     /** Returns for how long a link must have been broken before it counts. */
     long getDelayMillis(long nowMillis) {
         return Math.clamp(peakDelayMillis - (nowMillis - peakAtMillis) / DECAY_DIVISOR, 0, peakDelayMillis);

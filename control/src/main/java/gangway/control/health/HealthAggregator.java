@@ -100,7 +100,13 @@ public final class HealthAggregator {
                 ? cover
                 : Set.copyOf(Sets.intersection(cover, unreachableWorkers));
         falseAlarms.updateVerdict(unreachableWorkers, isAlive, nowMillis);
-        hostFalseAlarms.updateVerdict(selectWholeHosts(unreachableWorkers::contains, workers), isAlive, nowMillis);
+        // The last worker of a dying host is no whole host any more, but its verdict has not proved wrong.
+        hostFalseAlarms.updateVerdict(
+                Sets.union(
+                        selectWholeHosts(unreachableWorkers::contains, workers),
+                        Sets.intersection(hostFalseAlarms.getWorkers(), unreachableWorkers)),
+                isAlive,
+                nowMillis);
         Multiset<Integer> slowReports = HashMultiset.create();
         evidenceByReporter
                 .values()

@@ -196,6 +196,19 @@ final class HealthAggregatorTest {
     }
 
     @Test
+    void delaysNoVerdictAfterTheWorkersOfAHostHaveDiedOneByOne() {
+        workers = new ArrayList<>(workers);
+        for (int index = 0; index < 4; index++) {
+            reportFromPeers(200L * index, 0, 1, 2, 3);
+            assertThat(findUnreachableWorkers(200L * index)).contains(3);
+            workers.set(index, new Worker(index, workers.get(index).identity(), 1, false, Worker.Membership.ACTIVE));
+        }
+
+        reportFromPeers(800, 4, 5, 6, 7);
+        assertThat(findUnreachableWorkers(800)).containsExactlyInAnyOrder(4, 5, 6, 7);
+    }
+
+    @Test
     void avoidsAWorkerForLongerAfterEachFurtherOutage() {
         List<Long> avoidedMillis = new ArrayList<>();
         long nowMillis = 0;
