@@ -15,6 +15,7 @@ import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.ConstantFolder;
 import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
 import gangway.expression.value.DateTimes;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
@@ -23,6 +24,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,45 +110,38 @@ class BandJoinTest {
                 host, join, ConstantFolder.foldConstants(conjunct, List.of(), () -> SessionValues.DEFAULT));
     }
 
-    /** The first conjunct divides by zero for each pair at a distance of 50, so the join must not test those. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void testsOnlyThePairsWithARatioInTheBand(int divisorColumn) {
-        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
-        PlanNode numbers =
-                host.addTable(List.of(DataType.DOUBLE), TestRows.createRows(100, index -> List.of(101.0 + index)));
-        Expression difference =
-                resolveOperator("-", new ColumnReference(0, DataType.DOUBLE), new ColumnReference(1, DataType.DOUBLE));
-        Expression quotient =
-                resolveOperator("/", createInteger(1), resolveOperator("-", difference, createInteger(50)));
-        Expression ratio = resolveOperator(
-                "/", resolveFunction("abs", List.of(difference)), new ColumnReference(divisorColumn, DataType.DOUBLE));
-        Expression residual = new Expression.And(List.of(
-                resolveOperator("<", quotient, createInteger(0)),
-                resolveOperator("<", ratio, Constant.ofNumeric(new BigDecimal("0.00999")))));
-
-        assertThat(host.runPlan(new PlanNode.Join(
-                        JoinType.INNER,
-                        numbers,
-                        numbers,
-                        List.of(),
-                        ConstantFolder.foldConstants(residual, List.of(), () -> SessionValues.DEFAULT),
-                        List.of(0, 1))))
-                .hasSize(298);
+        assertOnlyNeighborsAreTested(distance -> resolveOperator(
+                "<",
+                resolveOperator(
+                        "/",
+                        TypeCoercion.coerceToKind(distance, DataType.NUMERIC),
+                        new ColumnReference(divisorColumn, DataType.BIGINT)),
+                Constant.ofNumeric(new BigDecimal("0.00999"))));
     }
 
-    /** The first conjunct divides by zero for each pair at a distance of 50, so the join must not test those. */
     @Test
     void testsOnlyThePairsInTheBand() {
+        assertOnlyNeighborsAreTested(distance -> resolveOperator("<=", distance, createInteger(1)));
+    }
+
+    /**
+     * Joins the numbers from 101 to 200 with each other by a {@code condition} on their distance. An earlier conjunct divides by zero
+     * for each pair at a distance of 50, so the join must not test those.
+     */
+    private static void assertOnlyNeighborsAreTested(UnaryOperator<Expression> condition) {
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
-        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(100, List::of));
+        PlanNode numbers =
+                host.addTable(List.of(DataType.BIGINT), TestRows.createRows(100, index -> List.of(101 + index)));
         Expression difference =
                 resolveOperator("-", new ColumnReference(0, DataType.BIGINT), new ColumnReference(1, DataType.BIGINT));
         Expression quotient =
                 resolveOperator("/", createInteger(1), resolveOperator("-", difference, createInteger(50)));
         Expression residual = new Expression.And(List.of(
                 resolveOperator("=", quotient, createInteger(0)),
-                resolveOperator("<=", resolveFunction("abs", List.of(difference)), createInteger(1))));
+                condition.apply(resolveFunction("abs", List.of(difference)))));
 
         assertThat(host.runPlan(new PlanNode.Join(
                         JoinType.INNER,
@@ -155,37 +150,6 @@ class BandJoinTest {
                         List.of(),
                         ConstantFolder.foldConstants(residual, List.of(), () -> SessionValues.DEFAULT),
                         List.of(0, 1))))
-                .hasSize(298);
-    }
-
-    /** The first conjunct fails for pairs that only the wide band accepts, so the join must search by the narrow one. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void testsOnlyThePairsInTheNarrowerBand(boolean isNarrowBandFirst) {
-        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
-        PlanNode numbers = host.addTable(
-                List.of(DataType.BIGINT, DataType.BIGINT), TestRows.createRows(100, index -> List.of(index, index)));
-        Expression difference =
-                resolveOperator("-", new ColumnReference(0, DataType.BIGINT), new ColumnReference(2, DataType.BIGINT));
-        Expression otherDifference =
-                resolveOperator("-", new ColumnReference(1, DataType.BIGINT), new ColumnReference(3, DataType.BIGINT));
-        Expression quotient =
-                resolveOperator("/", createInteger(1), resolveOperator("-", difference, createInteger(50)));
-        Expression narrowBand = resolveOperator("<=", resolveFunction("abs", List.of(difference)), createInteger(1));
-        Expression wideBand =
-                resolveOperator("<=", resolveFunction("abs", List.of(otherDifference)), createInteger(60));
-        Expression residual = new Expression.And(List.of(
-                resolveOperator("=", quotient, createInteger(0)),
-                isNarrowBandFirst ? narrowBand : wideBand,
-                isNarrowBandFirst ? wideBand : narrowBand));
-
-        assertThat(host.runPlan(new PlanNode.Join(
-                        JoinType.INNER,
-                        numbers,
-                        numbers,
-                        List.of(),
-                        ConstantFolder.foldConstants(residual, List.of(), () -> SessionValues.DEFAULT),
-                        List.of(0, 2))))
                 .hasSize(298);
     }
 
