@@ -15,7 +15,6 @@ import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
 import gangway.expression.evaluation.ConstantFolder;
 import gangway.expression.function.SpecialForms;
-import gangway.expression.function.TypeCoercion;
 import gangway.expression.value.DateTimes;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
@@ -117,7 +116,7 @@ class BandJoinTest {
                 "<",
                 resolveOperator(
                         "/",
-                        TypeCoercion.coerceToKind(distance, DataType.NUMERIC),
+                        new Expression.Cast(distance, DataType.NUMERIC, true),
                         new ColumnReference(divisorColumn, DataType.BIGINT)),
                 Constant.ofNumeric(new BigDecimal("0.00999"))));
     }
