@@ -183,6 +183,11 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.ensureConnection(peer);
     }
 
+    /** See {@link Transport#pingConnections}. */
+    public void pingConnections() {
+        transport.pingConnections();
+    }
+
     /** See {@link Transport#isSilentSince}. */
     public boolean isSilentSince(NodeAddress peer, long startNanos) {
         return transport.isSilentSince(peer, startNanos);

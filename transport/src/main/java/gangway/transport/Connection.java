@@ -195,6 +195,10 @@ final class Connection implements FrameDecoder.Sink {
         enqueueFrame(Frame.PONG);
     }
 
+    boolean leadsTo(NodeAddress address) {
+        return address.equals(peer);
+    }
+
     /** Returns whether this connection is known to lead to a process other than the one with {@code bootId}. */
     boolean isToOtherProcess(long bootId) {
         Handshake handshake = peerHandshake;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
 final class EventLoop implements AutoCloseable {
@@ -104,6 +105,12 @@ final class EventLoop implements AutoCloseable {
             lastTickNanos = System.nanoTime();
             listConnections().forEach(Connection::checkLiveness);
         }
+    }
+
+    /** Makes each connection that {@code filter} accepts send a packet, which a peer that has closed it answers with a reset. */
+    void pingConnections(Predicate<Connection> filter) {
+        submitTask(() ->
+                listConnections().stream().filter(filter).forEach(connection -> connection.sendFrame(Frame.PING)));
     }
 
     private void handleReadyKey(SelectionKey key) {

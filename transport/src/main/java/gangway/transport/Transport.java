@@ -128,6 +128,11 @@ public final class Transport implements AutoCloseable {
         return connection != null && connection.watchBacklog(listener);
     }
 
+    /** Finds the connections that their peers have closed unnoticed. The next frame on such a one would be lost. */
+    public void pingConnections() {
+        loops.forEach(loop -> loop.pingConnections(_ -> true));
+    }
+
     /** Runs {@code task} on the calling I/O thread, once that has delivered the frames that it has already read. */
     public static void runAfterReads(Runnable task) {
         EventLoop.getCurrent().submitTask(task);
@@ -218,16 +223,16 @@ public final class Transport implements AutoCloseable {
 
     void registerInbound(Handshake peerHandshake, Connection connection) {
         Connection existing = connections.putIfAbsent(peerHandshake.address(), connection);
-        if (existing == null) {
-            return;
-        }
-        if (!existing.isToOtherProcess(peerHandshake.bootId())) {
-            // The peer may have closed it during a partition. Its loss must be reported now, and not at some later
-            // send.
-            existing.sendFrame(Frame.PING);
-        } else if (connections.replace(peerHandshake.address(), existing, connection)) {
+        if (existing != null
+                && existing.isToOtherProcess(peerHandshake.bootId())
+                && connections.replace(peerHandshake.address(), existing, connection)) {
             existing.closeLater(new IOException("the peer restarted"));
         }
+        // The peer may have closed its other connections during a partition. Their loss must be reported now, and not
+        // at
+        // some later send.
+        loops.forEach(loop ->
+                loop.pingConnections(other -> !other.equals(connection) && other.leadsTo(peerHandshake.address())));
     }
 
     void deliverFrame(NodeAddress sender, long senderClusterId, ByteBuffer payload, Consumer<Frame> replySender)

@@ -231,6 +231,27 @@ final class TransportTest {
         }
     }
 
+    @Test
+    void pingsAnIdleConnectionOnRequest() throws Exception {
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            ByteBuffer handshake = new Handshake(new NodeAddress("127.0.0.1", 1), 1, 0, 1, 1)
+                    .toFrame()
+                    .listParts()
+                    .getFirst();
+            int handshakeByteCount = socket.write(handshake);
+            socket.write(SMALL_FRAME.listParts().getFirst());
+            node.payloads.take();
+
+            node.transport.pingConnections();
+
+            ByteBuffer ping = Frame.PING.listParts().getFirst();
+            socket.socket().setSoTimeout(20_000);
+            byte[] received = socket.socket().getInputStream().readNBytes(handshakeByteCount + ping.remaining());
+            assertThat(ByteBuffer.wrap(received).position(handshakeByteCount)).isEqualTo(ping);
+        }
+    }
+
     /** Discarding a socket without an RST needs privileges, so this checks the kernel timer that detects it. */
     @Test
     void schedulesKeepAliveProbeDuringTlsHandshake() throws Exception {

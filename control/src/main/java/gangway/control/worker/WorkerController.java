@@ -27,6 +27,9 @@ public final class WorkerController {
     /** Covers one regular heartbeat, so that a steady stream of short writes does not prolong a planned stop. */
     private static final long STOP_CHECK_VALIDITY_MILLIS = Timeouts.HEARTBEAT_INTERVAL_MILLIS * 3 / 2;
 
+    /** No peer closes a silent connection sooner. */
+    private static final long MIN_PARTITION_MILLIS = 2 * Timeouts.WORKER_TIMEOUT_MILLIS;
+
     private static final long URGENT_HEARTBEAT_INTERVAL_MILLIS = 200;
     private static final SqlError CANCELLED =
             new SqlError(SqlState.QUERY_CANCELED, "the coordinator cancelled the query");
@@ -232,6 +235,9 @@ public final class WorkerController {
     }
 
     private void onHeartbeatReply(WorkerMessage.HeartbeatReply reply, long nowMillis) {
+        if (ledger.getRegistrationIndex() != 0 && nowMillis - repliedAtMillis >= MIN_PARTITION_MILLIS) {
+            effects.add(new WorkerEffect.CheckConnections());
+        }
         if (reply.registrationIndex() > ledger.getRegistrationIndex()) {
             clusterId = reply.clusterId();
             effects.add(new WorkerEffect.Registered(reply.workerIndex(), clusterId));

@@ -18,6 +18,9 @@ public sealed interface WorkerEffect {
     /** The host measures its machine, and sends the managers a {@link ManagerMessage.SpeedReport}. */
     record RunSpeedTest(boolean isDegraded) implements WorkerEffect {}
 
+    /** The worker may have been cut off for so long that peers have closed their ends of its idle connections. */
+    record CheckConnections() implements WorkerEffect {}
+
     /** The threads are reserved. The host runs the tasks, and calls {@code onGrantExited} when all have exited. */
     record StartGrant(WorkerGrant grant) implements WorkerEffect {}
 

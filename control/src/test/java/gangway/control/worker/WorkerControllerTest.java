@@ -111,14 +111,21 @@ final class WorkerControllerTest {
         assertThat(worker.getViolationCount()).isOne();
     }
 
+    @Test
+    void checksItsConnectionsOnceAfterALongSilenceOfTheManagers() {
+        assertThat(receiveOpenWrite(20, 20, 8_000)).isEmpty();
+        assertThat(receiveOpenWrite(20, 20, 20_000)).containsExactly(new WorkerEffect.CheckConnections());
+        assertThat(receiveOpenWrite(20, 20, 21_000)).isEmpty();
+    }
+
     private void startStopWithOpenWrite(long writeId) {
         worker.startStop(0);
         receiveOpenWrite(writeId, writeId, 0);
         receiveOpenWrite(writeId, writeId, 0);
     }
 
-    private void receiveOpenWrite(long stateIndex, long oldestWriteId, long nowMillis) {
-        worker.onMessage(
+    private List<WorkerEffect> receiveOpenWrite(long stateIndex, long oldestWriteId, long nowMillis) {
+        return worker.onMessage(
                 new WorkerMessage.HeartbeatReply(
                         BOOT_ID,
                         1,

@@ -358,6 +358,7 @@ public final class QueryRegistry {
                     deferredActions.add(() -> query.sendReport(/* isConfirmation= */ true));
                 }
             }
+            case WorkerEffect.CheckConnections() -> deferredActions.add(endpoint::pingConnections);
             case WorkerEffect.RunSpeedTest(boolean isDegraded) ->
                 deferredActions.add(() -> speedMeter.startTest(ownWorkerIndex, isDegraded));
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
