@@ -61,7 +61,20 @@ The old build did not collapse either, so the collapse itself was not reproduced
 ## What the bound does not cover
 
 With throttling for 6 s in every 10, the warm close of 769221c4 took 117 s instead of 34, without a failed query. Verdicts ended 971 attempts, and over 350 more ended because connections or a coordinator's heartbeats
-timed out. Those losses are real, so no budget can refuse them. A host that stalls again and again should stay out of the plans for longer each time, which was not built.
+timed out. Those losses are real, so no budget can refuse them. A host that stalls again and again now stays out of the plans for longer each time (`RepeatedOutages`), which only unit tests have run.
 The leader also changed five times in that close, probably to managers that heard more of the throttled workers.
 
 Nothing limits what all senders together send to one host. A sender treats a destination as congested only while its own host loses packets.
+That bound was still not built. [Credit from each receiver](send-window.md#options) was no faster and dropped as many packets, a late peer already gets only one message from each sender, and the one starved
+host that was examined was busy with probes, not pages. Results now pass the send window, which was not timed.
+
+## Later findings
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A lost host caused a storm of probes | Its broken links counted as signs of a new fault for ten minutes, so each of 400 workers probed 320 peers a second: 5.5 million probes and answers in a close of 41 s. A host with 65% of its cores taken sent ten of them for each message with pages. | Such links no longer count, and all workers together probe one at most 100 times a second. |
+| The death of a host counted as a false alarm | Its last live worker was no whole host any more. In the congestion scenario, a power loss after two earlier faults was detected after 2.9 s instead of 0.8, and its p99 was 1.98 times. | That worker keeps the host's verdict. |
+| The verdict on a lost rack took most of a manager's time | With 16,400 links it needed 116 ms cold and 15 to 20 ms warm on a development machine, and ran every 50 ms under the lock. That fits the leader's steps of 190 ms, but the election was not reproduced. | `LinkGraph` needs 3 to 4 ms, and 12 instead of 60 ms for 1,000 workers. |
+| A report was lost on a connection that only one end had closed | Queries waited up to 60 s after a partition. | The coordinator asks its last workers. On 400 workers the minute was gone, but lost stream messages still cost up to 24 s, so a returning worker now probes all of its connections. That has not run there. |
+| `DiscardBudget` had no longest cooldown | From reading: a query of an hour that a degraded worker delayed would have switched off the fast reaction to real faults for four hours. | Two minutes at most. The simulator now discards attempts through it. |
+| A write waited too long for a stalled disk | It waited for a quarter of an attempt's time, not counting the 10 s of detection as waiting. | They count. The attempt now fails 1.7 to 3 s after the verdict. |

@@ -33,7 +33,7 @@ an option, because a grant cannot grow.
 ### Queued tickets
 
 Planning again at the grant comes too late for a worker that is only overloaded, since the ticket has then waited for that worker's threads. `QueuedPlanReview` replaces the vector in the queue instead. The
-managers ignore that for a team's head, whose earmark would otherwise start again.
+managers ignore that for a team's head, whose earmark would otherwise start again. [Reviews near the head of the queue](replica-choice.md) have since replaced its timer and its threshold.
 
 In a full close on 8 workers, one of which ran for a tenth of the time, that worker was found degraded, 185 plans were replaced, and all 2,000 answers were right. **The gain is not measured.**
 
@@ -59,5 +59,6 @@ No baseline close had a verdict or a retry. **A slow CPU misses the target**, fo
 
 - **A link with a fifth of the rate** (`--faults SLOW_LINK`) gets no verdict, and its p99 was 1.6 to 4.0 times that without the fault. The senders' backlogs all grow alike, so no delay names the host.
   A test would have to saturate the link. Even an immediate verdict would cost about 1.4 times.
-- **A lower clock rate** does not show in CPU time, and neither does a slow disk.
+  With [shared backlogs and started tasks](replica-choice.md), new plans leave that host, and two runs had 1.46 and 1.70. The rest is the running shuffles, whose remaining bytes need about 6 s on that link.
+- **A lower clock rate** gets no verdict, and neither does a slow disk. Plans now [weigh the former](replica-choice.md).
 - **With fewer than about six hosts,** the others lose so many packets to the lossy one that it counts as congestion.

@@ -269,6 +269,24 @@ class SchedulingTest {
     }
 
     @Test
+    void movesNoShardOfAMissingWorkerToASlowOneThatPlansHaveSpared() {
+        FakeCatalog catalog = FakeCatalog.createFreight(24);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
+        ExecutionTarget target = new ExecutionTarget(
+                catalog,
+                48,
+                Set.of(0),
+                worker -> worker == 12 ? 20e9 : 1e9,
+                worker -> worker == 12 ? 0 : 5e9,
+                /* allowsRemoteWriters= */ false,
+                _ -> 1);
+
+        for (int count = 0; count < 20; count++) {
+            assertThat(query.planDistributed(target).vector().getThreads(12)).isZero();
+        }
+    }
+
+    @Test
     void keepsOtherShardsAndConsumersOffTheWorkersOfALargeShard() {
         FakeCatalog catalog = FakeCatalog.createFreight(24);
         catalog.setShardRowCount("events", 9, 8_000_000);
