@@ -36,6 +36,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
 - [Place replicas in three racks, and pace their repair](racks.md)
+- [Upgrade a running cluster, with a way back](cluster-versions.md)
+- [Replace certificates without a restart](certificates.md)
 - [Change the managers while they run](manager-changes.md)
 
 ## Storage, transactions and loading

@@ -484,3 +484,11 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [A key violation showed stored values to a user without SELECT](key-violation-shows-unreadable-values.md)
 - [A batch reported a RETURNING error for its first statement](returning-error-of-an-earlier-statement.md)
 - [setval changed the sequence of another table](setval-changes-another-table.md)
+- [Refuse to add a reverted cluster to its backup](backup-of-a-reverted-cluster.md)
+- [Bound a Parquet batch by its expanded size](dictionary-expands-a-parquet-batch.md)
+- [Refuse an export under the key of an object](export-hides-an-object.md)
+- [Keep a JSON null in a Parquet list](json-null-in-a-parquet-list.md)
+- [Load no part of an export that finishes during the listing](load-of-a-partly-published-export.md)
+- [Restore nothing of a version that is pruned meanwhile](restore-of-a-pruned-version.md)
+- [RESTORE TABLE failed on a converted key column, and left sequences behind its rows](restore-table-and-keys.md)
+- [Give a restored copy of a table its own sequence name](restored-copy-shares-a-sequence-name.md)
