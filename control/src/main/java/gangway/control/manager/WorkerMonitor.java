@@ -3,6 +3,7 @@ package gangway.control.manager;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.RepairPlanner;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.Worker;
@@ -13,6 +14,7 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.state.AuditSpace;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.LogHistory;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ final class WorkerMonitor {
     /** The silence after which a worker's replicas are rebuilt elsewhere. It is longer than a restart takes. */
     private static final long REPLACEMENT_TIMEOUT_MILLIS = 60_000;
 
+    private static final long AUDIT_SHORTAGE_INTERVAL_MILLIS = 2_000;
+
+    private long nextAuditShortageAtMillis = Long.MIN_VALUE;
     private final ManagerContext context;
     /** By worker index, on the {@link SilenceClock}. */
     private final List<Long> heardAtMillis = new ArrayList<>();
@@ -104,6 +109,12 @@ final class WorkerMonitor {
         Worker worker = context.state.findWorker(shortage.workerName());
         if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
             expiry.onSpaceShortage(shortage, timeMillis);
+            if (shortage.resources().contains(HistoryExpiry.Resource.DISK)
+                    && timeMillis >= nextAuditShortageAtMillis
+                    && AuditSpace.isHistoryLarge(context.state.getCatalog().usage())) {
+                nextAuditShortageAtMillis = timeMillis + AUDIT_SHORTAGE_INTERVAL_MILLIS;
+                context.proposals.add(new LogRecord.ReportAuditShortage());
+            }
         }
     }
 

@@ -13,7 +13,8 @@ public sealed interface LogRecord
                 LogRecord.RegisterWorker,
                 LogRecord.ChangeCatalog,
                 LogRecord.ReportLostHistory,
-                LogRecord.SetAbsentManagers {
+                LogRecord.SetAbsentManagers,
+                LogRecord.ReportAuditShortage {
 
     record RegisterCoordinator(CoordinatorIdentity identity) implements LogRecord {}
 
@@ -30,4 +31,7 @@ public sealed interface LogRecord
 
     /** Tells later leaders where these managers' logs end. The keys are the managers' ids in their group. */
     record SetAbsentManagers(Map<Integer, AbsentManager> managersByMember) implements LogRecord {}
+
+    /** A worker's disk is nearly full, and the query history is a large part of the stored data. */
+    record ReportAuditShortage() implements LogRecord {}
 }

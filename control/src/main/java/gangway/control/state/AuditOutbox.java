@@ -106,12 +106,16 @@ public final class AuditOutbox {
         }
     }
 
-    void removeRecords(int recordCount) {
+    /** Returns the removed records. */
+    List<AuditRecord> removeRecords(int recordCount) {
+        List<AuditRecord> removedRecords = new ArrayList<>();
         for (int index = 0; index < recordCount; index++) {
             AuditRecord removed = records.remove();
             addBytes(removed.getActor().team(), -removed.estimateBytes());
+            removedRecords.add(removed);
         }
         firstPosition += recordCount;
+        return removedRecords;
     }
 
     Snapshot createSnapshot() {

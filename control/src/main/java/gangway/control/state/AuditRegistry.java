@@ -35,17 +35,20 @@ public final class AuditRegistry {
     /**
      * The replicated fields.
      *
-     * @param omittedCountsByTeam the records for which an overflowing outbox had no room
+     * @param omittedCountsByTeam the records for which the outbox or the disks had no room
      */
     public record Snapshot(
             long lastStatementId,
             List<OpenStatement.Snapshot> statements,
             AuditOutbox.Snapshot outbox,
-            Map<String, Long> omittedCountsByTeam) {
-        static final Snapshot EMPTY = new Snapshot(0, List.of(), new AuditOutbox.Snapshot(0, List.of()), Map.of());
+            Map<String, Long> omittedCountsByTeam,
+            AuditSpace.Snapshot space) {
+        static final Snapshot EMPTY = new Snapshot(
+                0, List.of(), new AuditOutbox.Snapshot(0, List.of()), Map.of(), new AuditSpace.Snapshot(Map.of(), 0));
     }
 
     final AuditOutbox outbox;
+    final AuditSpace space;
     private final ApplyContext context;
     private final CoordinatorRegistry coordinators;
     private final Map<Long, OpenStatement> statementsByKey = new LinkedHashMap<>();
@@ -60,6 +63,7 @@ public final class AuditRegistry {
         lastStatementId = snapshot.lastStatementId();
         omittedCountsByTeam = new TreeMap<>(snapshot.omittedCountsByTeam());
         outbox = new AuditOutbox(snapshot.outbox());
+        space = new AuditSpace(context, snapshot.space());
         snapshot.statements().forEach(saved -> addStatement(new OpenStatement(saved)));
     }
 
@@ -67,9 +71,13 @@ public final class AuditRegistry {
     @Nullable
     SqlError findRefusal(QueryRequest request) {
         StatementDetails details = request.details();
-        return details != null && !statementsByKey.containsKey(details.key()) && outbox.isFull(request.team())
-                ? outbox.createFullError(request.team())
-                : null;
+        if (details == null || statementsByKey.containsKey(details.key())) {
+            return null;
+        }
+        if (space.isRefused(details.actor())) {
+            return AuditSpace.createRefusal(request.team());
+        }
+        return outbox.isFull(request.team()) ? outbox.createFullError(request.team()) : null;
     }
 
     void onTicketCreated(CoordinatorRecord coordinator, QueryRequest request, Catalog catalog) {
@@ -116,7 +124,7 @@ public final class AuditRegistry {
             if (details == null) {
                 return;
             }
-            if (outbox.isOverflowing(details.actor().team())) {
+            if (outbox.isOverflowing(details.actor().team()) || space.isRefused(details.actor())) {
                 if (report.end() != null) {
                     omittedCountsByTeam.merge(details.actor().team(), 1L, Long::sum);
                 }
@@ -155,6 +163,9 @@ public final class AuditRegistry {
                         Actor actor = report.details() == null
                                 ? null
                                 : report.details().actor();
+                        if (actor != null && space.isRefused(actor) && !statementsByKey.containsKey(report.key())) {
+                            throw new SqlException(AuditSpace.createRefusal(actor.team()));
+                        }
                         if (actor != null && !actor.isPrivileged() && outbox.isOverflowing(actor.team())) {
                             throw new SqlException(outbox.createFullError(actor.team()));
                         }
@@ -169,7 +180,7 @@ public final class AuditRegistry {
             CoordinatorRecord coordinator = requireNonNull(coordinators.findById(coordinatorId));
             switch (change) {
                 case CatalogChange.RemoveAuditRecords removal -> {
-                    outbox.removeRecords(removal.recordCount());
+                    space.addStoredRecords(outbox.removeRecords(removal.recordCount()));
                     recordOmissions(coordinator, catalog);
                 }
                 case CatalogChange.ReportStatements(List<StatementReport> reports) ->
@@ -193,7 +204,9 @@ public final class AuditRegistry {
             OpenStatement statement =
                     new OpenStatement(++lastStatementId, details, getTeamVersion(catalog, team), coordinator);
             statement.end = new StatementReport.End(
-                    new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the team's history outbox was full"), null, count);
+                    new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the query history had no room for the team's rows"),
+                    null,
+                    count);
             outbox.addRecord(statement.createRecord(context.wallTimeMillis));
         });
         omittedCountsByTeam.clear();
@@ -237,7 +250,8 @@ public final class AuditRegistry {
                         .map(OpenStatement::createSnapshot)
                         .toList(),
                 outbox.createSnapshot(),
-                new TreeMap<>(omittedCountsByTeam));
+                new TreeMap<>(omittedCountsByTeam),
+                space.createSnapshot());
     }
 
     private @Nullable OpenStatement findStatement(QueryRequest request) {

@@ -360,6 +360,7 @@ public final class ClusterStateMachine {
             }
             case LogRecord.ReportLostHistory report -> history.checkReport(report);
             case LogRecord.SetAbsentManagers change -> absentManagers = change.managersByMember();
+            case LogRecord.ReportAuditShortage() -> tickets.audit.space.recordShortage();
             case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
             case LogRecord.ChangeCatalog(List<CatalogChange> changes) -> catalogs.applyChanges(changes);
         }
