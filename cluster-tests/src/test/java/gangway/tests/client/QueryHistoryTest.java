@@ -83,6 +83,19 @@ final class QueryHistoryTest {
     }
 
     @Test
+    void recordsTheTextOfAnExecutedStatement() throws SQLException {
+        finance.execute(
+                "PREPARE by_id(int) AS SELECT id AS prepared_marker FROM ledger.charges WHERE id = $1",
+                "EXECUTE by_id(987654)");
+        assertHistory(
+                finance,
+                "prepared_marker",
+                "sql, tables_read",
+                "SELECT id AS prepared_marker FROM ledger.charges WHERE id = $1|{ledger.charges}");
+        assertHistory(finance, "987654", "sql");
+    }
+
+    @Test
     void recordsDeniedAndHttpStatements() throws Exception {
         sales.assertError("42501", "SELECT * FROM ledger.charges /* denial */");
         sales.assertError("42501", "CREATE TEAM other /* denial */");

@@ -80,6 +80,38 @@ final class RoleTest extends ClientTestBase {
     }
 
     @Test
+    void materializedViewStoresOnlyWhatItsTeamMayRead() throws Exception {
+        try (SqlClient reader = createUser("refresher", "sales");
+                SqlClient colleague = createUser("definer", "sales")) {
+            client.execute("GRANT SELECT ON ledger.charges TO USER refresher");
+            reader.assertError("42501", "CREATE MATERIALIZED VIEW sales.copied AS TABLE ledger.charges");
+            reader.assertError(
+                    "0A000", "CREATE MATERIALIZED VIEW sales.errors AS SELECT error_message FROM gangway.tickets");
+
+            colleague.execute(
+                    "CREATE FUNCTION sales.get_amount() RETURNS int RETURN 0",
+                    "CREATE MATERIALIZED VIEW sales.amounts AS SELECT sales.get_amount(), current_user::text");
+            colleague.assertRows("TABLE sales.amounts", "0|sales");
+            reader.execute("REFRESH MATERIALIZED VIEW sales.amounts");
+            reader.assertRows("SELECT current_user, * FROM sales.amounts", "refresher|0|sales");
+            String body = "{\"sql\": \"REFRESH MATERIALIZED VIEW sales.amounts\"}";
+            cluster.sendHttp(0, "refresher", "POST", "/v1/queries", body);
+            client.waitForRows(
+                    "SELECT state FROM gangway.tickets WHERE user_name = 'refresher' AND application_name = 'http'",
+                    "succeeded");
+            colleague.assertRows("TABLE sales.amounts", "0|sales");
+
+            colleague.execute(
+                    "CREATE OR REPLACE FUNCTION sales.get_amount() RETURNS int RETURN (SELECT amount FROM ledger.charges)");
+            reader.assertError("42501", "REFRESH MATERIALIZED VIEW sales.amounts");
+            assertThat(cluster.sendHttp(0, "refresher", "POST", "/v1/queries", body)
+                            .statusCode())
+                    .isEqualTo(403);
+            colleague.assertRows("TABLE sales.amounts", "0|sales");
+        }
+    }
+
+    @Test
     void userGetsNothingFromATeamOrAnEarlierUserOfItsName() throws SQLException {
         client.execute("CREATE TEAM payroll", "GRANT SELECT ON ledger.charges TO payroll");
         try (SqlClient namesake = createUser("payroll", "sales")) {

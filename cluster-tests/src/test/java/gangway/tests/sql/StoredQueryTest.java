@@ -97,6 +97,19 @@ final class StoredQueryTest {
     }
 
     @Test
+    void refusesARefreshThatReadsItsOwnViewThroughAFunction() throws SQLException {
+        try (Connection owner = openTeam("circular")) {
+            execute(owner, """
+                    CREATE FUNCTION count_rows() RETURNS bigint RETURN 7;
+                    CREATE MATERIALIZED VIEW counted AS SELECT count_rows();
+                    CREATE OR REPLACE FUNCTION count_rows() RETURNS bigint RETURN (SELECT count(*) FROM counted)""");
+
+            assertThat(findState(owner, "REFRESH MATERIALIZED VIEW counted")).isEqualTo("0A000");
+            assertThat(queryRows(owner, "TABLE counted")).containsExactly("7");
+        }
+    }
+
+    @Test
     void cachedPlansAndResultsFollowAChangeThroughAnotherCoordinator() throws SQLException {
         try (Connection writer = openTeam("cached");
                 Connection reader = cluster.openConnection(1, "cached")) {

@@ -2,6 +2,7 @@ package gangway.coordinator.audit;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -26,6 +27,11 @@ public final class RecordedText {
 
     private static final Pattern USER_STATEMENT =
             Pattern.compile("\\b(?:create|alter)\\s+(?:user|role)\\s+\\w*", Pattern.CASE_INSENSITIVE);
+
+    /** Its literals are values that must not be stored. */
+    private static final Pattern ERASE_STATEMENT = Pattern.compile("\\berase\\s+tickets\\b", Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern OBJECT_URL_SCHEME = Pattern.compile("'s3://", Pattern.CASE_INSENSITIVE);
 
     /** The errors of an unknown clause, option or setting. */
     private static final ImmutableSet<SqlState> NOT_UNDERSTOOD_STATES = Sets.immutableEnumSet(
@@ -72,7 +78,9 @@ public final class RecordedText {
         boolean isUnderstood = isParsed
                 ? !NOT_UNDERSTOOD_STATES.contains(error.state())
                 : error.state() == SqlState.INSUFFICIENT_PRIVILEGE;
-        int endIndex = Math.min(
+        int endIndex = Ints.min(
+                findEnd(ERASE_STATEMENT, text),
+                findObjectCredentials(text),
                 isUnderstood ? Integer.MAX_VALUE : findEnd(SECRET_KEYWORD, text),
                 isParsed ? Integer.MAX_VALUE : findEnd(USER_STATEMENT, text));
         return endIndex == Integer.MAX_VALUE
@@ -82,6 +90,16 @@ public final class RecordedText {
                         new SqlError(
                                 error.state(),
                                 "the message is not recorded, because the statement may contain a secret"));
+    }
+
+    /** Other systems take credentials within or after a URL, and any error can precede the check that refuses them here. */
+    private static int findObjectCredentials(String text) {
+        int urlIndex = findEnd(OBJECT_URL_SCHEME, text);
+        if (urlIndex == Integer.MAX_VALUE || text.indexOf('@', urlIndex) >= 0) {
+            return urlIndex;
+        }
+        Matcher keyword = SECRET_KEYWORD.matcher(text);
+        return keyword.find(urlIndex) ? keyword.end() : Integer.MAX_VALUE;
     }
 
     private static SqlError truncateError(SqlError error) {

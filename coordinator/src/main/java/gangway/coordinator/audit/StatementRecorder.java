@@ -80,6 +80,14 @@ public final class StatementRecorder {
         }
     }
 
+    /** Records the current statement, an {@code EXECUTE}, with the text of the statement that it runs. */
+    public void replaceText(String sql) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            statement.sql = RecordedText.truncateText(sql);
+        }
+    }
+
     /** Precedes a further fetch from a portal that has started. If that is not the current statement, its ticket has any failure. */
     public void resumeStatement(String sql) {
         RecordedStatement statement = current;

@@ -11,6 +11,7 @@ import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
@@ -21,6 +22,7 @@ import gangway.sql.analysis.StoredTexts;
 import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Creates and refreshes materialized views. A refresh is a {@code TRUNCATE} and an {@code INSERT} of the transaction. */
 public record MaterializedViews(SessionState session, QueryRunner queries) {
@@ -45,37 +47,48 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
                         definition.withId(table.id()).withMaterialization(getMaterialization(statement.withData())),
                         session.getCatalogView().getAccess().identity().team()));
         return statement.withData()
-                ? "SELECT " + queries.runWrite(analyzeInsert(table), List.of())
+                ? "SELECT " + executeAsOwner(table, () -> queries.runWrite(analyzeInsert(table), List.of()))
                 : "CREATE MATERIALIZED VIEW";
     }
 
-    /** The query runs as the owner, so that an administrator's refresh stores nothing that the owner may not read. */
     String refreshView(SchemaStatement.RefreshMaterializedView statement) {
-        CatalogView view = session.getCatalogView();
         TableDefinition table = requireOwnedView(statement);
-        String owner = view.getCatalog().getRelationAttributes(table.id()).owner();
-        Runnable refresh = () -> {
+        var _ = executeAsOwner(table, () -> {
             removeRows(table, statement.withData());
-            if (statement.withData()) {
-                queries.runWrite(analyzeInsert(table), List.of());
-            }
-        };
-        if (view.getAccess().identity().isAdministrator() && !owner.equals(User.ADMINISTRATOR_NAME)) {
-            session.requireConnection();
-            session.executeAsTeam(owner, refresh);
-        } else {
-            refresh.run();
-        }
+            return statement.withData() ? queries.runWrite(analyzeInsert(table), List.of()) : 0L;
+        });
         return "REFRESH MATERIALIZED VIEW";
+    }
+
+    /** Makes {@code current_user} the owning team, so that a view which shows each user other rows gives the same to every refresh. */
+    private long executeAsOwner(TableDefinition table, Supplier<Long> action) {
+        String owner = getOwner(table);
+        if (owner.equals(User.ADMINISTRATOR_NAME)) {
+            return action.get();
+        }
+        if (session.getCatalogView().getAccess().identity().isAdministrator()) {
+            session.requireConnection();
+        }
+        return session.executeAsTeam(owner, action);
+    }
+
+    private String getOwner(TableDefinition table) {
+        return session.getCatalogView()
+                .getCatalog()
+                .getRelationAttributes(table.id())
+                .owner();
     }
 
     /** Removes the rows in the transaction of a statement without a connection, and returns the {@code INSERT} of the new ones. */
     public AnalyzedQuery prepareRefresh(SchemaStatement.RefreshMaterializedView statement) {
         CatalogView view = session.getCatalogView();
         TableDefinition table = requireOwnedView(statement);
-        if (view.getAccess().identity().isAdministrator()
-                && !view.getCatalog().getRelationAttributes(table.id()).owner().equals(User.ADMINISTRATOR_NAME)) {
-            throw SessionState.createConnectionRequired("an administrator's refresh of a team's materialized view");
+        String owner = getOwner(table);
+        if (!owner.equals(User.ADMINISTRATOR_NAME)) {
+            if (view.getAccess().identity().isAdministrator()) {
+                throw SessionState.createConnectionRequired("an administrator's refresh of a team's materialized view");
+            }
+            session.changeSetting(Setting.ROLE.getSqlName(), owner, /* isLocal= */ true);
         }
         removeRows(table, /* willPopulate= */ true);
         return analyzeInsert(table);

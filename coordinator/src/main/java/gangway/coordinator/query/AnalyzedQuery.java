@@ -2,9 +2,13 @@ package gangway.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import gangway.columnar.SqlException;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.PreparedQuery;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param literalRows if not null, the rows of an {@code INSERT} of which {@code prepared} has only the first
  * @param tableSource not null if this is the {@code INSERT} of a {@code CREATE TABLE AS}
- * @param isMaintenance whether {@code ALTER TABLE} or {@code ANALYZE} generated it, so that owning a table replaces the privileges on it
+ * @param isMaintenance whether {@code ALTER TABLE}, {@code ANALYZE} or {@code REFRESH} generated it, so that owning a table replaces the privileges on it
  */
 public record AnalyzedQuery(
         String sql,
@@ -27,6 +31,9 @@ public record AnalyzedQuery(
         @Nullable LiteralRows literalRows,
         @Nullable TableSource tableSource,
         boolean isMaintenance) {
+    private static final ImmutableSet<QualifiedName> USER_DEPENDENT_RELATIONS = ImmutableSet.of(
+            new QualifiedName(AuditSchema.NAME, "tickets"), new QualifiedName(AuditSchema.NAME, "query_history"));
+
     /** The query of a {@code CREATE TABLE AS}, and the result columns from which the table's were derived. */
     public record TableSource(String sql, List<OutputColumn> columns) {}
 
@@ -59,13 +66,19 @@ public record AnalyzedQuery(
     }
 
     public void checkPrivileges(CatalogView view) {
-        AccessControl access = view.getAccess();
+        PreparedQuery.WriteTarget target = prepared.findWriteTarget();
+        boolean isRefresh =
+                isMaintenance && target != null && view.getCatalog().findMaterializedQuery(target.table()) != null;
+        AccessControl access =
+                isRefresh ? view.getAccess().createOwnerAccess(getWriteTarget().table()) : view.getAccess();
         Predicate<Relation> needsPrivileges = relation -> !(isMaintenance
                 && relation instanceof TableDefinition
                 && view.getCatalog().findRelation(relation.name()) != null
                 && access.isOwner(relation));
         prepared.getReadRelations().stream().filter(needsPrivileges).forEach(access::requireReadable);
-        PreparedQuery.WriteTarget target = prepared.findWriteTarget();
+        if (isRefresh) {
+            checkRefreshSources(view, access);
+        }
         if (target != null) {
             view.requireOutsideSnapshot(target.table());
             if (!isMaintenance) {
@@ -75,6 +88,22 @@ public record AnalyzedQuery(
         view.requirePopulated(prepared.getReadRelations());
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
+        }
+    }
+
+    /** The body of a function can have changed since the materialized view was created, so each refresh checks this. */
+    private void checkRefreshSources(CatalogView view, AccessControl ownerAccess) {
+        QualifiedName targetName = getWriteTarget().table().name();
+        for (Relation source : view.expandViews(prepared.getReadRelations())) {
+            if (source.name().equals(targetName)) {
+                throw SqlException.createUnsupported("a materialized view that reads itself");
+            }
+            if (USER_DEPENDENT_RELATIONS.contains(source.name())
+                    && !ownerAccess.identity().isAdministrator()) {
+                throw SqlException.createUnsupported(
+                        "a team's materialized view of %s, which has one user's error messages,"
+                                .formatted(source.name()));
+            }
         }
     }
 

@@ -188,8 +188,8 @@ public record AccessControl(
         }
     }
 
-    /** Returns the privileges with which {@code view} reads its relations. */
-    public AccessControl createOwnerAccess(ViewDefinition view) {
+    /** Returns the privileges with which {@code view}, which may be materialized, reads its relations. */
+    public AccessControl createOwnerAccess(Relation view) {
         String owner = getAttributes(view).owner();
         return new AccessControl(Identity.fromTeam(owner), catalog, snapshotAttributes, isLocalCluster);
     }

@@ -120,7 +120,9 @@ final class SessionStatements {
             }
             case SessionStatement.Execute execute -> {
                 PreparedStatement target = preparedStatements.getStatement(execute.name());
-                yield dispatcher.executeStatement(target, evaluateArguments(execute, target.parameterTypes()));
+                List<@Nullable Object> arguments = evaluateArguments(execute, target.parameterTypes());
+                session.getRecorder().replaceText(target.sentSql());
+                yield dispatcher.executeStatement(target, arguments);
             }
             case SessionStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
             case SessionStatement.DiscardAll() -> runCommand("DISCARD ALL", this::discardState);

@@ -231,11 +231,11 @@ public final class SessionState {
     }
 
     /** Runs {@code action} as after {@code SET ROLE team}. */
-    public void executeAsTeam(String team, Runnable action) {
+    public <T> T executeAsTeam(String team, Supplier<T> action) {
         Settings settings = getSettings();
         changeSetting(Setting.ROLE.getSqlName(), team, /* isLocal= */ true);
         try {
-            action.run();
+            return action.get();
         } finally {
             transaction.setSettings(settings);
             checkRole(settings);
