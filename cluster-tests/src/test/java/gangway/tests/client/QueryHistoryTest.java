@@ -96,6 +96,19 @@ final class QueryHistoryTest {
     }
 
     @Test
+    void teamCreatesViewsOfItsHistory() throws SQLException {
+        assertHistory(sales, "no_statement_has_this", "sql");
+        assertHistory(finance, "no_statement_has_this", "sql");
+        finance.execute(
+                "CREATE VIEW ledger.recorded_teams AS SELECT DISTINCT team FROM gangway.query_history",
+                "CREATE MATERIALIZED VIEW ledger.charged_teams AS SELECT DISTINCT team FROM gangway.usage");
+        admin.execute("REFRESH MATERIALIZED VIEW ledger.charged_teams");
+
+        finance.assertRows("TABLE ledger.recorded_teams UNION ALL TABLE ledger.charged_teams", "finance", "finance");
+        finance.execute("DROP VIEW ledger.recorded_teams", "DROP MATERIALIZED VIEW ledger.charged_teams");
+    }
+
+    @Test
     void recordsDeniedAndHttpStatements() throws Exception {
         sales.assertError("42501", "SELECT * FROM ledger.charges /* denial */");
         sales.assertError("42501", "CREATE TEAM other /* denial */");

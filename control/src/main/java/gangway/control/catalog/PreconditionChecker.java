@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import gangway.control.audit.AuditSchema;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
@@ -91,7 +92,8 @@ final class PreconditionChecker {
                         required.userName(),
                         required.privilege(),
                         name);
-                if (!name.schema().equals(required.openSchema())) {
+                // Every team may use the schema of the system tables, without a grant.
+                if (!name.schema().equals(required.openSchema()) && !AuditSchema.containsRelation(name)) {
                     checkPrecondition(new CatalogChange.RequireSchemaPrivilege(
                             required.team(), name.schema(), Privilege.USAGE, required.userName()));
                 }
