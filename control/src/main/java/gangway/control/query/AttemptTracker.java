@@ -196,6 +196,18 @@ public final class AttemptTracker {
         }
     }
 
+    /**
+     * Fails a repeatable attempt in which a worker waits on a broken link to {@code deadWorker}. That one may have reported before
+     * its last pages were lost, and a dead worker no longer has the verdict <em>unreachable</em>.
+     */
+    public void onAwaitedPeerDead(int deadWorker) {
+        if (!isOutcomeKnown()) {
+            fail(new FailureCause.NodeLoss(
+                    "worker \"%s\" has died before its rows arrived".formatted(workerNames.apply(deadWorker)),
+                    List.of(deadWorker)));
+        }
+    }
+
     /** Fails a repeatable attempt that waits for {@code degradedWorker}, unless the ticket has had several grants. */
     public void onDelayed(int degradedWorker, BooleanSupplier tryDiscard) {
         if (!isOutcomeKnown()

@@ -51,6 +51,17 @@ final class AttemptTrackerTest {
     }
 
     @Test
+    void failsIfAnotherWorkerStillAwaitsOneThatDiedAfterItsReport() {
+        reportSuccess(1, WORKER_COUNT);
+        tracker.onWorkersLost(workerIndex -> workerIndex == 7, "%s was lost");
+        assertThat(tracker.getFailure()).isNull();
+
+        tracker.onAwaitedPeerDead(7);
+
+        assertThat(tracker.getFailure()).isInstanceOf(FailureCause.NodeLoss.class);
+    }
+
+    @Test
     void asksFewWorkersEachSecond() {
         reportSuccess(40, WORKER_COUNT);
 

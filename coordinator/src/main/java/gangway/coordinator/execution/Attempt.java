@@ -241,6 +241,13 @@ final class Attempt {
     synchronized void onKeepAlive(KeepAlive keepAlive) {
         tracker.onKeepAlive(keepAlive.workerIndex());
         for (int peerIndex : keepAlive.brokenPeersByGrant().getOrDefault(grant.grantIndex(), List.of())) {
+            if (isRepeatable()
+                    && !services.controlPlane()
+                            .getCatalog()
+                            .getWorker(peerIndex)
+                            .isAlive()) {
+                tracker.onAwaitedPeerDead(peerIndex);
+            }
             failIfUnreachable(peerIndex);
             failIfUnreachable(keepAlive.workerIndex());
         }
