@@ -84,6 +84,14 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
     assert numbers == [(1, 5), (2, 7)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_dump has no form for a key that is not enforced")
+def test_schema_dump_has_keys_that_are_not_enforced(connection, schema):
+    connection.execute("CREATE TABLE lanes (id int PRIMARY KEY NOT ENFORCED)")
+
+    command = [Path(sys.executable).with_name("pg_dump"), "--schema-only", "--schema", schema]
+    assert "PRIMARY KEY" in subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
 def test_schema_dump_omits_the_system_tables(connection, schema):
     connection.execute("CREATE TABLE lanes (id int)")
 
