@@ -55,6 +55,24 @@ cores, two for each of the seeds 9141 to 9143. Without a fault, the close took 7
 **The time is within its limit in all 24 runs, but the p99 in only 10.** The first attempt failed after 0.5 to 1.0 s, and a fault added 1.0 to 3.2 s to the p99. No query failed, no answer was wrong,
 and no healthy worker was marked dead.
 
+### With shared backlogs
+
+After the changes to the [choice of replicas](replica-choice.md), the scenario ran only on cores that other work shared, with load averages of 50 to 160 on 32 cores. These are all ratios of the p99, over several builds and seeds.
+No query failed, no answer was wrong, and no healthy worker was marked dead.
+
+| Fault | Limit | Ratios |
+| --- | --- | --- |
+| Pause | 1.5 | 1.33, **1.72** |
+| Cut off | 1.5 | 1.35, **1.94**, 0.97, 1.29, **1.58**, 0.94 |
+| Partly connected | 1.5 | 1.38, **1.50**, 0.90, 1.44, **1.57** |
+| Power loss | 1.5 | **1.98** before a [wrong false alarm](retry-collapse.md#later-findings) was fixed, **1.52**, 1.28 |
+| Slow CPU, and one slow worker | 1.3 | 1.10, 0.96, and 1.10 |
+| Packet loss | 1.3 | 1.00, 1.08, 1.10 |
+| Slow link | 1.3 | **2.48**, **2.13**, **1.70**, **1.46**, **2.14** |
+
+The run of one slow worker failed nevertheless, because its baseline repeated two attempts on a stale connection from the power loss before it. The ratios below 1 show how noisy the baselines were. The slow CPU now passes, and the losses of a host are
+as near their limit as before.
+
 ## Decision
 
 All but the multiplied delays stay; those were never committed. Leveling lasts only 10 s after a verdict, because it ignores the speeds of machines. The short timeout of a host rises after a stall, because hypervisors stop

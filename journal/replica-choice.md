@@ -48,7 +48,7 @@ Cells are the time to finish and the p99 on 400 workers in the model, in seconds
 | Reviews begin at position 32 instead of 8 | With five times, 8.8 instead of 9.5 s. Fast queues passed eight positions between two polls. |
 | The leveler moves nothing to a worker with 1.5 times the delay | With a verdict and a host 3.6 times slower, 8.6 instead of 14.8 s. |
 | `CpuCosts` finds a slow clock, and keeps it between bursts | With that host, a second close has 7.8 / 4.8 instead of 8.2 / 5.6 s. Without a slow host it has 7.4 / 4.5. |
-| Started tasks count | Not modelled alone. With a [slow link](slow-machines.md#open), the p99 was 1.5 and 1.7 times that without it, instead of 2.1 and 2.5. |
+| Started tasks count | Not modelled alone. With a [slow link](slow-machines.md#open), the p99 was 1.5, 1.7 and 2.1 times that without it, instead of 2.1 and 2.5. |
 
 Most cells have one to six seeds, which differ by up to a second. With all changes but the last three, a host that becomes five times slower costs 1.13 times the p99 at scale 25, and 1.2 times at scale 4. If it is that slow
 from the start and unknown, it costs 1.3 to 1.4 times. Before, it cost 1.9 to 3 times. The model has no speed test.
@@ -72,6 +72,9 @@ The problem therefore shows only in the model and on 400 workers.
 The first run lacked those three changes too (92e2dac8), on machines with 15% of their cores taken by the hypervisor. Warm closes took 17 to 21 s, and once 11 s, and 0.5.0's 20 to 31 s. **One host still held up the close**: its clock was 2.6 times slower, and tasks waited
 4 to 7 s on three of its workers, while a quarter of the medium queries and a third of the wide ones kept using them. The stages' logs showed that from 2 s after the start, when verdicts on other hosts had switched on the leveler. The model
 reproduced it once it had a verdict.
+
+With all changes, and without the [storm of probes](retry-collapse.md#later-findings) (611f4505), three warm closes took 11.2, 11.0 and 9.3 s, in turns with 0.5.0's 17.9, 21.3 and 13.8 s. The mean worker was runnable for 59 to 65% of
+the close, and the busiest of those that the reports list for 84 to 88%, against 42 and 93% in the first run. The machines' noise varied between the runs, and other changes landed meanwhile, so this is not the gain of one change.
 
 ## Wrong guesses
 

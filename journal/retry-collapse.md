@@ -76,5 +76,6 @@ host that was examined was busy with probes, not pages. Results now pass the sen
 | The death of a host counted as a false alarm | Its last live worker was no whole host any more. In the congestion scenario, a power loss after two earlier faults was detected after 2.9 s instead of 0.8, and its p99 was 1.98 times. | That worker keeps the host's verdict. |
 | The verdict on a lost rack took most of a manager's time | With 16,400 links it needed 116 ms cold and 15 to 20 ms warm on a development machine, and ran every 50 ms under the lock. That fits the leader's steps of 190 ms, but the election was not reproduced. | `LinkGraph` needs 3 to 4 ms, and 12 instead of 60 ms for 1,000 workers. |
 | A report was lost on a connection that only one end had closed | Queries waited up to 60 s after a partition. | The coordinator asks its last workers. On 400 workers the minute was gone, but lost stream messages still cost up to 24 s, so a returning worker now probes all of its connections. That has not run there. |
+| An attempt awaited the last pages of a worker that had reported and then died | One query took 17 s longer in the loss of a rack. | A broken link to a dead worker fails it. Only a unit test has run that. |
 | `DiscardBudget` had no longest cooldown | From reading: a query of an hour that a degraded worker delayed would have switched off the fast reaction to real faults for four hours. | Two minutes at most. The simulator now discards attempts through it. |
 | A write waited too long for a stalled disk | It waited for a quarter of an attempt's time, not counting the 10 s of detection as waiting. | They count. The attempt now fails 1.7 to 3 s after the verdict. |
