@@ -149,6 +149,26 @@ final class AuditRegistryTest {
     }
 
     @Test
+    void openTransactionsOfOtherTeamsLeaveRoomForABusyTeam() {
+        String sql = "x".repeat(500_000);
+        long key = 0;
+        for (String team : List.of("first_holder", "second_holder", "third_holder")) {
+            for (int index = 0; index < 150; index++) {
+                key++;
+                sendReport(first, new StatementReport(key, describeStatement(key, team, sql), null));
+            }
+        }
+        for (int index = 0; index < 8; index++) {
+            key++;
+            sendReport(first, new StatementReport(key, describeStatement(key, "a", sql), SUCCESS));
+        }
+
+        assertThat(listRecords()).hasSize(8);
+        assertThat(readOutbox().byteCount()).isLessThan(128 << 20);
+        assertThat(cluster.getState(first.submitTicket(createRead(-1, "a"), 1))).isEqualTo(TicketState.RUNNING);
+    }
+
+    @Test
     void overflowingTeamIsRefusedAloneAndItsGapIsCounted() {
         String sql = "x".repeat(500_000);
         int sentCount = 150;

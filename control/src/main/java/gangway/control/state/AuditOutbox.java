@@ -24,8 +24,10 @@ import java.util.Map;
 public final class AuditOutbox {
     static final long MAX_TEAM_BYTES = 32 << 20;
 
-    /** Above this size of all teams' records, each team's limit is {@link #GUARANTEED_TEAM_BYTES}. */
-    static final long MAX_SHARED_BYTES = 64 << 20;
+    private static final long MAX_OVERFLOW_BYTES = MAX_TEAM_BYTES * 3 / 2;
+
+    /** A team's limit is at most half of what is free of this, so that a few teams at their limits leave room for the others. */
+    static final long MAX_SHARED_BYTES = 128 << 20;
 
     static final long GUARANTEED_TEAM_BYTES = 512 << 10;
     static final long PAGE_BYTES = 8 << 20;
@@ -36,6 +38,10 @@ public final class AuditOutbox {
     private final Deque<AuditRecord> records = new ArrayDeque<>();
     private final Map<String, Long> bytesByTeam = new HashMap<>();
     private long totalBytes;
+
+    /** Omits what a team has above {@link #MAX_OVERFLOW_BYTES}, as after the end of a long queue, which {@link TicketMemory} bounds. */
+    private long sharedBytes;
+
     private long firstPosition;
 
     AuditOutbox(Snapshot snapshot) {
@@ -52,7 +58,9 @@ public final class AuditOutbox {
     void addBytes(String team, long byteCount) {
         totalBytes += byteCount;
         bytesByTeam.compute(team, (_, previous) -> {
-            long sum = requireNonNullElse(previous, 0L) + byteCount;
+            long previousBytes = requireNonNullElse(previous, 0L);
+            long sum = previousBytes + byteCount;
+            sharedBytes += Math.min(sum, MAX_OVERFLOW_BYTES) - Math.min(previousBytes, MAX_OVERFLOW_BYTES);
             return sum == 0 ? null : sum;
         });
     }
@@ -64,12 +72,11 @@ public final class AuditOutbox {
 
     /** Returns whether even a record that cannot be refused, such as that of a failed statement, has no room. */
     boolean isOverflowing(String team) {
-        long limit = totalBytes > MAX_SHARED_BYTES * 3 / 2 ? GUARANTEED_TEAM_BYTES : MAX_TEAM_BYTES;
-        return bytesByTeam.getOrDefault(team, 0L) > limit * 3 / 2;
+        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit() * 3 / 2;
     }
 
     private long getTeamLimit() {
-        return totalBytes > MAX_SHARED_BYTES ? GUARANTEED_TEAM_BYTES : MAX_TEAM_BYTES;
+        return Math.clamp((MAX_SHARED_BYTES - sharedBytes) / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES);
     }
 
     SqlError createFullError(String team) {
