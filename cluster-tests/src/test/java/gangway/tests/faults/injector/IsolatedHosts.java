@@ -39,6 +39,11 @@ final class IsolatedHosts {
                 ip address add "$0"254/24 dev cluster
                 ip link set cluster up
                 ip link set lo up""", SUBNET_PREFIX);
+        addHosts(nodes);
+    }
+
+    /** The hosts of {@code nodes} must not exist yet. */
+    static void addHosts(List<NodeProcess> nodes) throws IOException {
         for (String host : nodes.stream().map(node -> node.host).distinct().toList()) {
             runCommand("sh", "-ec", """
                     ip netns add "$0"

@@ -1,7 +1,5 @@
 package gangway.tests.faults.injector;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import gangway.cli.cluster.NodeRole;
 import gangway.node.credentials.CredentialsGenerator;
 import gangway.tests.faults.workload.ClusterEndpoints;
@@ -161,15 +159,17 @@ public final class ProcessCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
     }
 
-    /** Starts a manager that is no member yet, on loopback. The other nodes keep their lists of the founders. */
+    /** Starts a manager that is no member yet. The other nodes keep their lists of the founders. */
     NodeProcess startNewManager() throws IOException, InterruptedException {
-        checkState(!IsolatedHosts.IS_ENABLED, "an isolated cluster cannot get another host");
         List<String> managers = Stream.concat(
                         listNodes(NodeRole.MANAGER).stream().map(manager -> manager.address),
                         Stream.of(getAddress(definedNodeCount)))
                 .toList();
         defineNode(NodeRole.MANAGER, "manager-" + definedNodeCount, managers);
         NodeProcess manager = nodes.getLast();
+        if (IsolatedHosts.IS_ENABLED) {
+            IsolatedHosts.addHosts(List.of(manager));
+        }
         manager.startProcess();
         manager.awaitStart();
         return manager;
