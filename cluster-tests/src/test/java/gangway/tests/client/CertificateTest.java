@@ -58,6 +58,13 @@ final class CertificateTest {
             installFile("second.key", "server.key");
             waitUntilAsserted(() -> assertSubject(cluster, "CN=second"));
 
+            runOpenssl("req -x509 -key second.key -out server.crt -subj /CN=expired -CA issuer.crt -CAkey issuer.key"
+                    + " -not_before 20200101000000Z -not_after 20210101000000Z");
+            waitUntilAsserted(() -> {
+                assertSubject(cluster, "CN=second");
+                assertThat(directory.resolve("coordinator.log")).content().contains("CN=expired is valid only from");
+            });
+
             // One file with Windows line ends holds everything.
             issueCertificate("third", "genpkey -algorithm RSA");
             String bundle =

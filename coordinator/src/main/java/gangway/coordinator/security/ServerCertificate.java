@@ -16,6 +16,8 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +32,13 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The options that select the certificate of the client ports. */
 public final class ServerCertificate {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCertificate.class);
     private static final ImmutableMap<String, String> SIGNATURES_BY_KEY_ALGORITHM =
             ImmutableMap.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
 
@@ -47,6 +52,8 @@ public final class ServerCertificate {
     @Option(names = "--tls-key", paramLabel = "FILE", description = "That certificate's unencrypted PEM key.")
     @Nullable
     Path keyFile;
+
+    private volatile boolean hasContext;
 
     /** Returns null if the client ports use no TLS. */
     public @Nullable SSLContext loadContext(@Nullable Credentials credentials) {
@@ -71,7 +78,7 @@ public final class ServerCertificate {
         }
     }
 
-    private static SSLContext parseFiles(byte[] certificateBytes, byte[] keyBytes)
+    private SSLContext parseFiles(byte[] certificateBytes, byte[] keyBytes)
             throws IOException, GeneralSecurityException {
         List<X509Certificate> chain = new ArrayList<>();
         for (X509CertificateHolder holder : Iterables.filter(parsePem(certificateBytes), X509CertificateHolder.class)) {
@@ -86,7 +93,26 @@ public final class ServerCertificate {
             throw new CertificateException("--tls-key is not the key of the first certificate in --tls-certificate, "
                     + chain.getFirst().getSubjectX500Principal());
         }
+        checkValidity(chain.getFirst());
+        hasContext = true;
         return ReloadingContext.createFixed(key, chain.toArray(X509Certificate[]::new), List.of());
+    }
+
+    /** At the start it only warns, because a refusal would also lock out the clients that do not verify the certificate. */
+    private void checkValidity(X509Certificate certificate) throws CertificateException {
+        try {
+            certificate.checkValidity();
+        } catch (CertificateExpiredException | CertificateNotYetValidException exception) {
+            String message = "--tls-certificate %s is valid only from %s to %s"
+                    .formatted(
+                            certificate.getSubjectX500Principal(),
+                            certificate.getNotBefore().toInstant(),
+                            certificate.getNotAfter().toInstant());
+            if (hasContext) {
+                throw new CertificateException(message, exception);
+            }
+            LOG.warn("{}", message);
+        }
     }
 
     private static PrivateKey parseKey(byte[] bytes) throws IOException, GeneralSecurityException {
