@@ -492,3 +492,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [Restore nothing of a version that is pruned meanwhile](restore-of-a-pruned-version.md)
 - [RESTORE TABLE failed on a converted key column, and left sequences behind its rows](restore-table-and-keys.md)
 - [Give a restored copy of a table its own sequence name](restored-copy-shares-a-sequence-name.md)
+- [A former only manager started a second group](former-only-manager-starts-a-second-group.md)
+- [An expired certificate replaced a valid one](expired-certificate-replaces-a-valid-one.md)
+- [A forced recovery did not start with outdated `--managers`](recovery-with-outdated-manager-options.md)

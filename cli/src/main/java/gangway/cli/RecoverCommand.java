@@ -61,7 +61,8 @@ final class RecoverCommand implements Callable<Integer> {
             List<NodeAddress> group = managers.isEmpty() ? recovery.listStoredManagers() : managers;
             recovery.formGroup(group);
             System.out.printf("Formed the group %s.%n", group);
-            System.out.println("Start this manager, the others with empty data directories, and then all other nodes.");
+            System.out.println(
+                    "Start this manager, the others with empty data directories and that group as --managers, and then all other nodes.");
             return 0;
         }
     }

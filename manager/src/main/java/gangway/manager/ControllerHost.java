@@ -188,7 +188,8 @@ final class ControllerHost implements RaftHost {
 
     @Override
     public void onRemoved() {
-        throw new StartupException("this manager was removed by DROP NODE; delete its data directory");
+        throw new StartupException(
+                "this manager was removed by DROP NODE; disable its service, and then delete its data directory");
     }
 
     @Override

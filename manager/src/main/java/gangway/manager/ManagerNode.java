@@ -13,6 +13,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.state.AdmissionPass;
 import gangway.control.state.UnsupportedLogException;
 import gangway.manager.raft.DiskWrite;
+import gangway.manager.raft.OutgrownLogException;
 import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
 import gangway.manager.raft.RaftReplica.Status;
@@ -184,6 +185,7 @@ public final class ManagerNode implements AutoCloseable {
         List<Runnable> followerWrites = new ArrayList<>();
         handleEvent(replica -> {
             replica.raft().onPacket(sender, packet, getTimeMillis());
+            peers.explainIgnoredPacket(replica.raft(), packet, sender);
             if (packet.message() instanceof PeerMessage.Append) {
                 startWrite(replica, followerWrites::add);
             }
@@ -254,12 +256,13 @@ public final class ManagerNode implements AutoCloseable {
 
     private void handleFailure(Exception exception) {
         closeReplica();
-        if (Throwables.getRootCause(exception) instanceof IOException cause) {
+        Throwable cause = Throwables.getRootCause(exception);
+        if (cause instanceof IOException) {
             LOG.error("Leaving the manager group until {} is writable: {}", config.dataDirectory(), cause.toString());
-        } else if (Throwables.getRootCause(exception) instanceof AdmissionPass.UnloggedGrantsException cause
-                && tryDiscardSnapshot()) {
+        } else if ((cause instanceof AdmissionPass.UnloggedGrantsException || cause instanceof OutgrownLogException)
+                && tryDiscardState()) {
             LOG.warn("Copying the leader's state, because {}", cause.getMessage());
-        } else if (Throwables.getRootCause(exception) instanceof UnsupportedLogException cause) {
+        } else if (cause instanceof UnsupportedLogException) {
             NodeCommand.exitWithError(requireNonNull(cause.getMessage()));
         } else {
             // The state machine is deterministic, so reloading it would fail in the same way.
@@ -268,12 +271,13 @@ public final class ManagerNode implements AutoCloseable {
         }
     }
 
-    private boolean tryDiscardSnapshot() {
-        try {
-            new RaftFiles(config.dataDirectory(), List.of()).discardSnapshot();
+    private boolean tryDiscardState() {
+        try (RaftFiles files = new RaftFiles(config.dataDirectory(), List.of())) {
+            files.discardState();
             return true;
         } catch (IOException exception) {
-            LOG.error("Cannot discard the snapshot in {}: {}", config.dataDirectory(), exception.toString());
+            LOG.error(
+                    "Cannot discard the log and the snapshot in {}: {}", config.dataDirectory(), exception.toString());
             return false;
         }
     }

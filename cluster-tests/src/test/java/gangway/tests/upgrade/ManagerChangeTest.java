@@ -10,6 +10,7 @@ import gangway.cli.cluster.NodeRole;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,22 @@ final class ManagerChangeTest {
                 }
             }
 
+            LocalNode emptyManager = cluster.getNode(survivor.equals("manager-2") ? "manager-3" : "manager-2");
+            ProcessHandle process = startManager(
+                    cluster,
+                    "outdated",
+                    emptyManager.port(),
+                    cluster.getNode("manager-0").formatAddress() + "," + emptyManager.formatAddress());
+            try {
+                cluster.startNode(survivor);
+                waitUntilAsserted(() -> assertThat(cluster.getDirectory().resolve("outdated.log"))
+                        .content()
+                        .contains("to join it, add it to --managers"));
+            } finally {
+                process.destroyForcibly();
+                process.onExit().join();
+            }
+
             // It also adds the dropped managers again.
             cluster.startCluster();
 
@@ -107,6 +124,39 @@ final class ManagerChangeTest {
                 processes.forEach(ProcessHandle::destroyForcibly);
                 processes.forEach(process -> process.onExit().join());
             }
+        }
+    }
+
+    @Test
+    void founderThatListsOnlyItselfRejoinsWithAnOldOrEmptyDirectory() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            LocalNode founder = cluster.getNode("manager-0");
+            cluster.executeSql("CREATE TABLE lanes AS SELECT 1 AS id");
+            cluster.killNode(founder.name());
+            Files.copy(
+                    Path.of(founder.dataDirectory(), "log"),
+                    Files.createDirectory(cluster.getDirectory().resolve("old")).resolve("log"));
+            cluster.runClusterCommand("start", "--managers", 3);
+            cluster.killNode(founder.name());
+
+            for (String directoryName : List.of("old", "empty")) {
+                cluster.executeSql("INSERT INTO lanes VALUES (2)");
+                ProcessHandle process = startManager(cluster, directoryName, founder.port(), founder.formatAddress());
+                try {
+                    waitUntilAsserted(() -> assertThat(cluster.getDirectory().resolve(directoryName + ".log"))
+                            .content()
+                            .containsPattern("Following the leader|Leading"));
+                    assertThat(cluster.getDirectory().resolve(directoryName + ".log"))
+                            .content()
+                            .contains("Following the leader");
+                    waitUntilAsserted(
+                            () -> assertThat(cluster.queryRows(MANAGERS_SQL)).contains(directoryName + "|live"));
+                } finally {
+                    process.destroyForcibly();
+                    process.onExit().join();
+                }
+            }
+            assertThat(cluster.queryRows("SELECT sum(id) FROM lanes")).containsExactly("5");
         }
     }
 

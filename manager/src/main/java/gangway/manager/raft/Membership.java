@@ -68,6 +68,17 @@ public record Membership(long index, int founderCount, List<Member> members) {
         return listVoters().equals(List.of(address));
     }
 
+    boolean isOnlyMember(String address) {
+        return listAddresses().equals(List.of(address));
+    }
+
+    /** Returns whether {@code address} is the only member here, and {@code other} proves that the group has grown since. */
+    boolean isOutgrownBy(String address, Membership other) {
+        return isOnlyMember(address)
+                && other.index > index
+                && other.listVoters().size() > 1;
+    }
+
     Membership withRole(String address, Role role, long entryIndex) {
         List<Member> changed = new ArrayList<>(members);
         int id = findId(address);

@@ -358,7 +358,10 @@ final class MicroRaftDriver {
         public void send(RaftEndpoint target, RaftMessage outbound) {
             String member = MemberEndpoint.getAddress(target);
             PeerMessage message = model.toRecord(outbound, log.getLastPosition().index(), currentChunkIndex);
-            if (member.equals(self) || stateMachineFailure != null || message == null) {
+            if (member.equals(self)
+                    || member.equals(MicroRaftModel.PLACEHOLDER_ADDRESS)
+                    || stateMachineFailure != null
+                    || message == null) {
                 return;
             }
             if (message instanceof Append append) {

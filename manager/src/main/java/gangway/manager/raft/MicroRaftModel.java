@@ -39,8 +39,10 @@ final class MicroRaftModel {
     static final String GROUP_ID = "managers";
     private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-    /** MicroRaft requires a voter. */
-    private static final Membership NO_MEMBERS = Membership.fromFounders(List.of(""));
+    /** MicroRaft requires a voter. No packet must be sent to this one. */
+    static final String PLACEHOLDER_ADDRESS = "";
+
+    private static final Membership NO_MEMBERS = Membership.fromFounders(List.of(PLACEHOLDER_ADDRESS));
 
     private final ReplicaConfig config;
     private final RaftLog log;

@@ -41,6 +41,9 @@ public final class RaftReplica {
     /** Fencing forces an election, so a restarted member first waits this long for all members to reply. */
     private static final long FENCING_DELAY_MILLIS = 1000;
 
+    /** The disk of an only member may be empty or from before the group grew. The others then contact it within this period. */
+    private static final long LONE_START_DELAY_MILLIS = 1000;
+
     /** For this long after a candidate has a majority of votes, no pre-vote interrupts their confirmation. */
     private static final long CONFIRMATION_MILLIS = 100;
 
@@ -280,9 +283,16 @@ public final class RaftReplica {
         if (isStopped || writeStartMillis <= nowMillis - SLOW_WRITE_MILLIS) {
             return;
         }
-        if (rejoin != null && nowMillis >= nextProbeMillis) {
-            sendProbes(rejoin, nowMillis);
-            advanceRejoin(nowMillis);
+        if (nowMillis >= nextProbeMillis) {
+            nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+            if (rejoin != null) {
+                sendProbes(rejoin, nowMillis);
+                advanceRejoin(nowMillis);
+            } else if (isAlone()) {
+                broadcastMessage(
+                        new Probe(/* term= */ 0, /* nonce= */ 0, /* hasMajority= */ false),
+                        peers.listResponsive(nowMillis));
+            }
         }
         if (driver != null) {
             // MicroRaft would elect a lone voter that is still replaying the start of the log.
@@ -347,7 +357,16 @@ public final class RaftReplica {
         }
         if (isSameCluster && packet.generation() == log.getHardState().generation()) {
             peers.recordPacket(sender, packet, nowMillis);
-            handleMessage(sender, packet.incarnation(), packet.message(), nowMillis);
+            if (isAlone()
+                    && packet.message() instanceof ProbeReply reply
+                    && packet.clusterId() != 0
+                    && packet.clusterId() == identity.getClusterId()
+                    && log.getMembership().isOutgrownBy(config.self(), reply.membership())) {
+                throw new OutgrownLogException(reply.membership());
+            }
+            if (!isAlone() || packet.message() instanceof Probe || packet.message() instanceof ProbeReply) {
+                handleMessage(sender, packet.incarnation(), packet.message(), nowMillis);
+            }
             advanceRejoin(nowMillis);
             proposePendingChange();
         }
@@ -362,6 +381,11 @@ public final class RaftReplica {
                             packet.generation() == getGeneration() ? peers.findStopNotice(sender) : null),
                     sender);
         }
+    }
+
+    /** Returns whether the log lists no other member, unless this one is copying the early part of a leader's log. */
+    private boolean isAlone() {
+        return (driver == null || rejoin == null) && log.getMembership().isOnlyMember(config.self());
     }
 
     private boolean isKnownAddress(String address) {
@@ -482,7 +506,9 @@ public final class RaftReplica {
         if (nowMillis - startMillis >= FENCING_DELAY_MILLIS && currentRejoin.canFence()) {
             adoptTerm(currentRejoin.startFencing(getTerm()));
         }
-        nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        if (nowMillis - startMillis >= LONE_START_DELAY_MILLIS) {
+            currentRejoin.permitStartAlone();
+        }
         broadcastMessage(
                 new Probe(getTerm(), round.getNonce(), /* hasMajority= */ false),
                 Sets.union(currentRejoin.listContacts(), ImmutableSet.copyOf(peers.listResponsive(nowMillis))));

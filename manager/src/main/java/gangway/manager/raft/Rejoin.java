@@ -35,6 +35,7 @@ final class Rejoin {
     private ProbeRound round;
     private int fenceTerm = NOT_FENCED;
     private Membership membership;
+    private boolean mayStartAlone;
 
     /** The end of the log that has {@link #membership}. */
     private LogPosition membershipPosition;
@@ -73,6 +74,10 @@ final class Rejoin {
             return;
         }
         if (reply.lastPosition().index() > 0 && reply.lastPosition().isAtLeast(membershipPosition)) {
+            if (reply.membership().isOutgrownBy(member, membership)) {
+                // The sender has led alone from an old disk. It discards that log when it hears from this member.
+                return;
+            }
             if (!reply.membership().listVoters().equals(membership.listVoters())) {
                 // The fence was above the terms of other voters.
                 fenceTerm = NOT_FENCED;
@@ -136,8 +141,14 @@ final class Rejoin {
         return membership.getRole(self) != Membership.Role.NONE;
     }
 
+    /** Ends the period in which an only member waits for members that its disk does not list. */
+    void permitStartAlone() {
+        mayStartAlone = true;
+    }
+
     boolean hasAllReplies() {
-        return round.getRepliesByMember().keySet().containsAll(listExpectedMembers());
+        return (mayStartAlone || !membership.isOnlyMember(self))
+                && round.getRepliesByMember().keySet().containsAll(listExpectedMembers());
     }
 
     /** In a group of one or two, this member and a learner could be the whole majority of the next membership. */

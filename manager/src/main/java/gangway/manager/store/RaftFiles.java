@@ -145,10 +145,13 @@ public final class RaftFiles implements RaftStorage, Closeable {
                 state.entries());
     }
 
-    /** Leaves a damaged directory without usable entries. It keeps its term, and copies of both files. */
-    public void discardSnapshot() throws IOException {
+    /** Leaves a damaged directory without entries or a snapshot. It keeps its term, and copies of both files. */
+    public void discardState() throws IOException {
+        Contents contents = readContents();
+        setMembers(contents.members(), contents.self());
         copyDamagedFiles();
-        Files.delete(snapshotFile);
+        replaceLog(contents.state().hardState().withDiskStatus(DiskStatus.DAMAGED), LogPosition.START, List.of());
+        Files.deleteIfExists(snapshotFile);
     }
 
     /** Keeps both files before they are replaced, because they may hold the only copy of some entries. */

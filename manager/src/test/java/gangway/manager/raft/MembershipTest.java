@@ -168,6 +168,52 @@ final class MembershipTest {
         group.assertCatchUpAndProgress();
     }
 
+    @ParameterizedTest(name = "isDiskEmpty={0}")
+    @ValueSource(booleans = {false, true})
+    void loneFounderThatListsOnlyItselfRejoinsTheGrownGroup(boolean isDiskEmpty) {
+        startGroup(1, 3);
+        StoredState loneState = leader.disk.getDurableState();
+        addMember(1);
+        addMember(2);
+        leader.crash();
+        group.runFor(3000);
+
+        leader.restartFrom(isDiskEmpty ? StoredState.INITIAL : loneState);
+
+        group.runFor(5000);
+        assertThat(leader.replica.getStatus()).isEqualTo(Status.FOLLOWING);
+        group.assertCatchUpAndProgress();
+    }
+
+    /** The group verifies every applied value, so the founder proposes none while it leads alone. */
+    @ParameterizedTest(name = "restartsOthers={0}")
+    @ValueSource(booleans = {false, true})
+    void loneFounderThatHasLedFromAnOldDiskDiscardsItsLog(boolean restartsOthers) {
+        startGroup(1, 3);
+        StoredState loneState = leader.disk.getDurableState();
+        List<Member> addedMembers = List.of(addMember(1), addMember(2));
+        leader.crash();
+        group.runFor(3000);
+        group.isIdle = true;
+        group.isolateMember(leader);
+        leader.restartFrom(loneState);
+        for (int count = 0; count < 5; count++) {
+            group.runFor(3000);
+            leader.restart();
+        }
+        group.runFor(3000);
+        assertThat(leader.replica.getStatus()).isEqualTo(Status.LEADING);
+
+        if (restartsOthers) {
+            addedMembers.forEach(Member::restart);
+        }
+        group.healLinks();
+
+        group.assertCatchUpAndProgress();
+        assertThat(group.listMembers(Status.LEADING)).hasSize(1);
+        assertThat(leader.receivers).containsOnly("m1", "m2");
+    }
+
     @Test
     void foundersWithDifferentListsFormNoGroup() {
         group = new SimulatedGroup(3, 4, 1);

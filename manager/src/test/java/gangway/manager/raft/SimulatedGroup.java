@@ -44,6 +44,7 @@ final class SimulatedGroup {
         /** The list of {@code --managers}, however outdated it becomes. */
         List<String> seeds;
 
+        final Set<String> receivers = new HashSet<>();
         SimulatedDisk disk = new SimulatedDisk(StoredState.INITIAL);
         RaftReplica replica;
         PeerMessage lastSentMessage;
@@ -90,7 +91,14 @@ final class SimulatedGroup {
         }
 
         void receivePacket(int sender, RaftPacket packet) {
-            replica.onPacket(formatAddress(sender), packet, nowMillis);
+            try {
+                replica.onPacket(formatAddress(sender), packet, nowMillis);
+            } catch (OutgrownLogException _) {
+                restartFrom(new StoredState(
+                        disk.getDurableState().hardState().withDiskStatus(DiskStatus.DAMAGED),
+                        Snapshot.NONE,
+                        List.of()));
+            }
             advanceWrites();
         }
 
@@ -186,6 +194,7 @@ final class SimulatedGroup {
 
         @Override
         public void sendPacket(String receiver, RaftPacket packet) {
+            receivers.add(receiver);
             int member = Integer.parseInt(receiver.substring(1));
             PeerMessage message = packet.message();
             lastSentMessage = message;
