@@ -7,7 +7,7 @@ close on 400 one-core workers against 0.5.0? How far is it from the limit of tho
 
 **A warm close takes three to five times the limit, and the machines mostly wait.** They are idle for over 40% of it, and moving shuffled rows costs more CPU time
 than all drivers. Six templates send 98% of the bytes. Most workers wait for the few workers that have a hot shard or a slow machine.
-That was the first run. [The second](#the-second-run), after the changes that it led to, has the current ranking.
+That was the first run. [The second](#the-second-run) followed the changes that it led to, and [the third](#the-third-run) has the current ranking.
 
 ## Method
 
@@ -270,3 +270,114 @@ times the p99, and the rack 1.37 and 1.29 times. Against the p99 of 6.8 s betwee
    Does a machine's return still leave queries waiting for a minute? One machine has neither 400 workers' retries nor a real network's stale connections.
 2. With replicas chosen late, cheaper compression and fewer packets, does scale 4 take half of 0.5.0's time, and scale 25 at most 1.3 times its limit? What does the query history cost?
 3. How long does a restart of all workers take, a rack at a time, and does a statement fail?
+
+[Faults on 400 workers](faults-on-400-workers.md) answers the first and the third.
+
+**Scale 4 takes 52 to 67% of 0.5.0's time, and scale 25 1.8 to 2.2 times its limit. Both targets are missed.** The workers now mostly compute, but drivers get only a third of the cores.
+
+The method is the same, with seed 31877, ten racks, the query history on and the result cache off. All answers at scale 4 and a fifth at scale 25 were compared. None was wrong, and no query failed.
+These machines were noisy again: the hypervisor took 7 to 19% of the cores, and for a whole close up to 65% of one machine. The sort took 1.1, 1.8 and 3.1 s on the fastest, the median and the slowest, with all cores busy.
+TCP carried 287 MB/s into the mean machine, for 7.7 CPU seconds per GB. The cluster was held for 47 minutes, or 401 core-hours.
+
+### Every close
+
+Times are seconds. Each build of main alternated with the same processes of 0.5.0, which were therefore warmer than 611f4505's. That build stops leveling from moving shards to a slow worker, learns slow machines, and sends fewer probes and bytes.
+
+| Close | Time | p99 | p99 of narrow / medium / wide / giant | Longest admission wait | Repeated attempts | CPU of coordinators / managers |
+|---|---|---|---|---|---|---|
+| **Scale 4**, 92e2dac8, cold, beside writers | 34.5 | 32.4 | 27.8 / 33.3 / 33.3 / 33.9 | 26.5 | 12 | 409 / 81 |
+| 0.5.0, the same | 50.9 | 42.5 | 38.5 / 42.2 / 43.4 / 48.7 | 38.7 | 177 | 397 / 83 |
+| 92e2dac8, second | 20.0 | 16.8 | 14.0 / 17.9 / 18.5 / 18.9 | 13.6 | 14 | 222 / 31 |
+| 0.5.0 | 30.6 | 17.9 | 13.0 / 15.2 / 20.7 / 24.6 | 13.1 | 195 | 178 / 32 |
+| 92e2dac8, third, beside writers | 20.9 | 17.0 | 14.8 / 16.9 / 17.0 / 19.1 | 15.0 | 308 | 244 / 40 |
+| 0.5.0, the same | 26.9 | 21.3 | 18.3 / 22.2 / 22.7 / 24.6 | 18.5 | 44 | 188 / 31 |
+| 92e2dac8, fourth | 18.7 | 15.9 | 14.3 / 16.4 / 16.5 / 17.5 | 14.2 | 215 | 187 / 29 |
+| 0.5.0 | 27.8 | 18.0 | 14.6 / 16.0 / 24.0 / 27.1 | 14.6 | 130 | 164 / 37 |
+| 92e2dac8, fifth | 17.8 | 14.9 | 11.7 / 14.7 / 15.4 / 16.8 | 11.7 | 277 | 168 / 35 |
+| 0.5.0 | 29.0 | 20.6 | 17.6 / 19.6 / 21.3 / 28.6 | 17.6 | 139 | 158 / 28 |
+| 611f4505, cold, beside writers | 25.7 | 21.1 | 19.5 / 21.2 / 21.4 / 24.2 | 18.7 | 0 | 377 / 73 |
+| 611f4505, second | 13.6 | 10.7 | 8.8 / 11.3 / 11.4 / 12.5 | 8.7 | 6 | 198 / 23 |
+| **611f4505, third** | **11.2** | **8.0** | 6.9 / 7.8 / 8.4 / 9.7 | 6.8 | 0 | 161 / 23 |
+| 0.5.0 | 17.9 | 10.9 | 8.0 / 9.2 / 11.8 / 17.2 | 8.9 | 73 | 118 / 20 |
+| **611f4505, fourth** | **11.0** | **7.1** | 6.2 / 6.9 / 7.2 / 9.2 | 6.0 | 9 | 168 / 18 |
+| 0.5.0 | 21.3 | 13.0 | 8.1 / 11.0 / 13.1 / 20.3 | 8.6 | 25 | 117 / 21 |
+| **611f4505, fifth** | **9.3** | **6.3** | 5.5 / 6.2 / 6.5 / 8.4 | 5.4 | 0 | 145 / 16 |
+| 0.5.0 | 13.8 | 9.9 | 7.2 / 8.7 / 10.4 / 11.7 | 7.2 | 16 | 108 / 17 |
+| **Scale 25**, 611f4505, cold | 55.7 | 45.4 | 37.2 / 49.1 / 49.6 / 55.1 | 36.7 | 170 | 405 / 111 |
+| Second | 45.0 | 32.1 | 25.9 / 31.1 / 33.6 / 40.7 | 26.3 | 117 | 278 / 67 |
+| Third | 40.8 | 29.7 | 20.9 / 29.5 / 31.6 / 37.9 | 20.9 | 204 | 239 / 57 |
+| Fourth | 38.3 | 25.1 | 22.2 / 24.9 / 25.6 / 34.5 | 23.0 | 187 | 241 / 53 |
+| Fifth, with a profiler on 50 workers | 36.8 | 25.9 | 22.4 / 25.1 / 25.9 / 34.0 | 22.5 | 238 | 222 / 55 |
+
+The machines became quieter between the two builds, as 0.5.0's times show, so only the ratios compare them. That of the time fell from 0.61–0.78 to 0.52–0.67, and that of the p99 from 0.72–0.94 to 0.55–0.74.
+
+### The table
+
+| | Scale 4, fifth close | Second run | Scale 25, fourth close | Second run |
+|---|---|---|---|---|
+| **Time to finish** | **9.3** | 14.0 | **38.3** | 33.8 |
+| **Limit**, the greater of the next two | **3.5** | 3.7 | **20.2** | 17.5 |
+| Links: bytes sent, at 50 × 287 MB/s | 28 GB: 2.0 | 26 GB: 1.6 | 205 GB: 14.3 | 161 GB: 9.9 |
+| Cores: the warmest drivers' time, and 9.0 s per GB, on the cores not taken | (999 + 254) / 362 = 3.5 | 3.7 | (5,360 + 1,845) / 356 = 20.2 | 17.5 |
+| Time over the limit | 2.7 | 3.8 | 1.9 | 1.9 |
+| The limit if plans sent nothing | 2.8 | 3.1 | 15.1 | 14.2 |
+| **Phases: 50% / 90% / last** | | | | |
+| Machines finish loading | 26 / 28 / 34 | 13 / 16 / 23 | 105 / 111 / 124 | 101 / 106 / 109 |
+| Machines have done half of their work in the close | 4.3 / 4.5 / 4.5 | 7.4 / 7.6 / 7.9 | 16.6 / 17.4 / 24.1 | 14.7 / 15.4 / 15.7 |
+| Machines have done 98% of it | 8.6 / 8.7 / 9.0 | 12.9 / 13.2 / 13.3 | 35.7 / 36.0 / 37.4 | 31.8 / 32.2 / 32.6 |
+| Narrow queries end | 3.5 / 6.8 / 9.0 | 5.8 / 10.8 / 13.5 | 11.6 / 25.1 / 35.0 | 8.1 / 23.7 / 32.9 |
+| Medium queries end | 4.8 / 7.2 / 8.8 | 8.6 / 11.7 / 13.5 | 17.0 / 27.5 / 37.2 | 13.0 / 26.4 / 32.9 |
+| Wide queries end | 4.8 / 7.4 / 9.0 | 9.0 / 12.1 / 13.3 | 17.0 / 29.0 / 37.2 | 14.4 / 26.7 / 32.9 |
+| Giant queries end | 7.8 / 8.9 / 9.3 | 12.4 / 13.3 / 14.0 | 30.3 / 36.2 / 38.3 | 28.1 / 32.9 / 33.8 |
+| Long tail of machines, and of queries | 0.3 and 2.2 | 0.1 and 2.6 | 1.4 and 11.6 | 0.4 and 8.6 |
+| **Requests: p50 / p99** | | | | |
+| Narrow | 1.3 / 5.5 | 1.7 / 9.2 | 5.3 / 22.2 | 3.8 / 20.3 |
+| Medium | 2.7 / 6.2 | 4.6 / 11.6 | 10.8 / 24.9 | 8.6 / 24.6 |
+| Wide | 2.7 / 6.5 | 5.6 / 11.5 | 11.4 / 25.6 | 9.8 / 26.1 |
+| Giant | 5.0 / 8.4 | 9.6 / 13.1 | 21.2 / 34.5 | 20.3 / 31.4 |
+| All: planning and failed attempts, within the clocks' error of 0.06 | 0.07 / 0.37 | 0.04 / 0.63 | 0.09 / 7.23 | 0.03 / 0.34 |
+| All: admission wait | 1.11 / 5.31 | 1.51 / 9.00 | 4.47 / 22.0 | 3.42 / 20.1 |
+| All: start messages and reports | 0.01 / 0.19 | 0.01 / 0.17 | 0.02 / 0.18 | 0.01 / 0.14 |
+| All: run on the slowest worker | 0.14 / 4.88 | 0.08 / 9.82 | 0.25 / 13.6 | 0.12 / 13.9 |
+| All: result | 0 / 0.04 | 0 / 0.06 | 0 / 0.05 | 0 / 0.04 |
+| **The 400 cores, until 90% of machines finish** | 3,465 s | 5,309 s | 14,419 s | 12,871 s |
+| Computing: drivers | 30% | 23% | 37% | 42% |
+| Computing: JIT compilers | 11% | 9% | 2% | 4% |
+| Computing: garbage collection | 5% | 3% | 6% | 5% |
+| Sending: I/O threads, with decryption | 4% | 3% | 5% | 4% |
+| Sending, mostly: the workers' system calls | 5% | 4% | 6% | 6% |
+| Sending: tunnels and kernel threads | 12% | 10% | 14% | 13% |
+| Other threads and processes | 3% | 2% | 3% | 3% |
+| Disk: I/O wait, and GB written | 0%, 0.1 | 0.1%, 0.1 | 0%, 2.6 | 0%, 2.7 |
+| Taken by the hypervisor | 10% | 6% | 11% | 4% |
+| Idle | 22% | 41% | 18% | 21% |
+| **The 400 workers in that time** | | | | |
+| A driver is runnable | 67% | 45% | 76% | 73% |
+| Waiting for the send window | 0.5% | 0.2% | 5% | 1.5% |
+| Waiting for a consumer's credit | 5% | 0.2% | 0.6% | 0.5% |
+| Waiting for input from another worker | 26% | 54% | 17% | 25% |
+| Throttled for memory | 0.2% | 0.1% | 0.2% | 0.2% |
+| No task granted | 1% | 0.7% | 0.7% | 0.2% |
+| Retransmitted packets | 0.5% | 0.3% | 1.3% | 0.6% |
+| CPU seconds of all coordinators, all managers, the busiest manager | 142, 15, 5 | 130, 23, 7 | 237, 51, 16 | 205, 43, 10 |
+| **Why the last were last** | The giants' few consumers: 95 workers waited for credit in the last second | A slower machine | Three machines lost 37 to 50% of their cores, and the median machine was under 40% busy for the last 6 s | A slower worker |
+
+| % of the workers' CPU time | Operators | Scans | Page encoding and decoding | Other exchange work | TLS | Sockets and other transport | Task start | JIT | GC | Other |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Scale 4, ninth close | 31 | 6 | 6 | 3 | 3 | 12 | 5 | 14 | 10 | 9 |
+| Scale 25, fifth close | 44 | 6 | 8 | 3 | 4 | 13 | 3 | 3 | 10 | 6 |
+
+**The query history costs little here.** At scale 4 its 7 to 9 writes took 0.06 to 0.07 CPU seconds per close, and its code had 0.9% of the coordinators' samples and 1.7% of the managers'. No close ran without it.
+
+### What stands in the way now
+
+1. **Transport takes a quarter of the cores at scale 25**, where the limit allows about half of that: 3,700 s against 1,845 s. Over half of it is these machines' tunnels, which a real network does not have. Five templates send 173 GB.
+2. **The limit omits garbage collection and compilers**, which take 8% of the cores at scale 25 and 16% at scale 4. With no idle core, these closes would still take about 30 s and 7 s. So no scheduling reaches 1.3 times the limit at scale 25; it needs less CPU time outside the drivers.
+3. **Idle cores**, about a fifth. At scale 25 they are mostly in the last 6 s, when fewer than 110 queries wait for starved machines. Nothing moves a running task.
+4. **Verdicts without a fault.** "Some of its links are down" failed 56 to 145 attempts in each close at scale 25, on six machines. No worker was marked dead. They are probably why 205 GB were sent instead of 161.
+5. **The drivers' time at scale 25 has not fallen**, on these slower machines. `network_activity` needs 1,250 s instead of 1,912, but three of the next four templates need as much as before or more.
+6. **Admission wait is most of a narrow query's time**: 1.1 s (4.3 s at scale 25) to run for 40 to 60 ms.
+
+### A wrong guess
+
+- **Choosing replicas late would be enough for a slow machine.** With 92e2dac8, workers of a machine that was 1.7 times slower than the median got 1.6 times the mean's driver time, and 290 workers waited for them. A verdict had turned on leveling, which moved shards to the least used worker: the slowest.
