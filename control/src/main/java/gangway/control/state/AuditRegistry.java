@@ -56,10 +56,9 @@ public final class AuditRegistry {
     private long lastStatementId;
 
     /** {@code savedState} is null in a snapshot of release 0.5.0 or earlier. */
-    AuditRegistry(ApplyContext context, CoordinatorRegistry coordinators, @Nullable Snapshot savedState) {
+    AuditRegistry(ApplyContext context, CoordinatorRegistry coordinators, Snapshot snapshot) {
         this.context = context;
         this.coordinators = coordinators;
-        Snapshot snapshot = requireNonNullElse(savedState, Snapshot.EMPTY);
         lastStatementId = snapshot.lastStatementId();
         omittedCountsByTeam = new TreeMap<>(snapshot.omittedCountsByTeam());
         outbox = new AuditOutbox(snapshot.outbox());

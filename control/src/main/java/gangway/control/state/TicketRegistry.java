@@ -1,6 +1,7 @@
 package gangway.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Lists;
@@ -51,7 +52,12 @@ public final class TicketRegistry {
             TicketHistory.Snapshot history,
             Map<String, TeamUsage> usageByTeam,
             RequestRegistry.Snapshot requests,
-            AuditRegistry.@Nullable Snapshot audit) {}
+            AuditRegistry.@Nullable Snapshot audit) {
+        /** A snapshot without {@code audit} equals one with an empty query history. */
+        public Snapshot {
+            audit = requireNonNullElse(audit, AuditRegistry.Snapshot.EMPTY);
+        }
+    }
 
     /** The tickets of connections that the current entry has created. */
     final List<Long> newTicketIds = new ArrayList<>();
@@ -93,7 +99,7 @@ public final class TicketRegistry {
         history = new TicketHistory(saved.history());
         requests = new RequestRegistry(context, history, saved.requests());
         usage = new UsageLedger(saved.usageByTeam());
-        audit = new AuditRegistry(context, coordinators, saved.audit());
+        audit = new AuditRegistry(context, coordinators, requireNonNull(saved.audit()));
         Map<Long, AdmissionRequest> requests = scheduler.restoreSnapshot(
                 snapshot.scheduler(),
                 Lists.transform(saved.liveTickets(), LiveTicket.Snapshot::admission),
