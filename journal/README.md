@@ -35,6 +35,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Lose less time to a lost host](machine-loss.md)
 - [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
+- [Choose replicas shortly before admission](replica-choice.md)
 - [Place replicas in three racks, and pace their repair](racks.md)
 - [Upgrade a running cluster, with a way back](cluster-versions.md)
 - [Replace certificates without a restart](certificates.md)

@@ -495,3 +495,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [A former only manager started a second group](former-only-manager-starts-a-second-group.md)
 - [An expired certificate replaced a valid one](expired-certificate-replaces-a-valid-one.md)
 - [A forced recovery did not start with outdated `--managers`](recovery-with-outdated-manager-options.md)
+- [The query history omitted prepared statements, and kept some secrets](history-of-execute-and-of-failed-secrets.md)
+- [One team could fill every disk with query history](query-history-fills-the-disks.md)
+- [A refresh gave one user's privileges to the whole team](refresh-with-personal-privileges.md)
+- [No team could create a view of its query history](view-of-the-query-history.md)
