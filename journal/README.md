@@ -138,6 +138,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Compile the engine before the first close](warm-up.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)
 - [Where the time goes in the full close on 400 workers](where-the-time-goes.md)
+- [Lose a machine or a rack on 400 workers, beside writers](faults-on-400-workers.md)
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [Send fewer, larger messages, and choose replicas by backlog](wide-exchanges.md)
 - [Schedule by work, and count the plans that have not started](scheduling-by-work.md)
