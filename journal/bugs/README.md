@@ -499,3 +499,4 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [One team could fill every disk with query history](query-history-fills-the-disks.md)
 - [A refresh gave one user's privileges to the whole team](refresh-with-personal-privileges.md)
 - [No team could create a view of its query history](view-of-the-query-history.md)
+- [Two open transactions made a third team's lookups fail](open-transactions-fill-the-history-outbox.md)
