@@ -194,6 +194,22 @@ final class RoleTest extends ClientTestBase {
     }
 
     @Test
+    void expiredUserNeitherCommitsNorFetches() throws SQLException {
+        try (SqlClient expiring = createUser("expiring", "sales");
+                SqlClient administrator = connect(1, "admin")) {
+            expiring.execute(
+                    "DECLARE held CURSOR WITH HOLD FOR TABLE sales.orders",
+                    "BEGIN",
+                    "CREATE TABLE sales.late AS TABLE sales.orders");
+            administrator.execute("ALTER USER expiring VALID UNTIL '2020-01-01'");
+
+            expiring.assertError("28000", "COMMIT");
+            expiring.assertError("28000", "FETCH held");
+            administrator.assertError("42P01", "TABLE sales.late");
+        }
+    }
+
+    @Test
     void readOnlyUserChangesOnlyTemporaryTables() throws SQLException {
         try (SqlClient bob = createUser("bob", "finance")) {
             bob.execute(

@@ -283,14 +283,20 @@ public final class Authenticator {
     }
 
     private static void checkLoginAllowed(User user) {
+        if (!user.canLogIn()) {
+            throw createRefusal(user.isRole() ? "role" : "user", user.name(), "is not permitted to log in");
+        }
+        checkExpiry(user);
+        if (user.teams().isEmpty()) {
+            throw createRefusal("user", user.name(), NO_TEAM);
+        }
+    }
+
+    /** Throws 28000 if the {@code VALID UNTIL} of {@code user} has passed. */
+    public static void checkExpiry(User user) {
         Long validUntilMicros = user.access().validUntilMicros();
-        String refusal = !user.canLogIn()
-                ? "is not permitted to log in"
-                : validUntilMicros != null && validUntilMicros / 1000 <= System.currentTimeMillis()
-                        ? "has expired"
-                        : user.teams().isEmpty() ? NO_TEAM : null;
-        if (refusal != null) {
-            throw createRefusal(user.isRole() ? "role" : "user", user.name(), refusal);
+        if (validUntilMicros != null && validUntilMicros / 1000 <= System.currentTimeMillis()) {
+            throw createRefusal("user", user.name(), "has expired");
         }
     }
 

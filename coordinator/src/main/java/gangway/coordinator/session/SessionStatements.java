@@ -103,7 +103,10 @@ final class SessionStatements {
             case SessionStatement.RollbackToSavepoint(String name) ->
                 runCommand("ROLLBACK", () -> transactionControl.rollbackToSavepoint(name));
             case SessionStatement.DeclareCursor declare -> declareCursor(declare, prepared, parameters);
-            case SessionStatement.Fetch fetch -> fetchRows(fetch, dispatcher);
+            case SessionStatement.Fetch fetch -> {
+                session.checkLogin();
+                yield fetchRows(fetch, dispatcher);
+            }
             case SessionStatement.CloseCursor close -> closeCursor(close.name());
             case SessionStatement.Prepare prepare -> {
                 ParsedStatement target = new ParsedStatement(

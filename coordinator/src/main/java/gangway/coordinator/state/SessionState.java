@@ -8,6 +8,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.User;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.PriorityRules;
 import gangway.control.ticket.RequestRecord;
@@ -15,6 +16,7 @@ import gangway.control.ticket.Ticket;
 import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.cluster.WriteVerifier;
 import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.expression.SessionValues;
 import java.time.Instant;
@@ -158,8 +160,18 @@ public final class SessionState {
         return new CatalogView(createAccess(identity, catalog), services.virtualTables(), temporarySchema, settings);
     }
 
+    /** Throws 28000 if the user may no longer log in, for a statement that does not read the catalog. */
+    public void checkLogin() {
+        var _ = services.authenticator().getIdentity(services.getControlPlane().getCatalog(), login, null);
+    }
+
     /** Commits the transaction's changes together with its request ids. */
     public void commitChanges() {
+        // The managers check all other attributes of the user.
+        User user = services.getControlPlane().getCatalog().users().get(login.userName());
+        if (user != null) {
+            Authenticator.checkExpiry(user);
+        }
         sequences.addUncommittedValues();
         checkTemporarySchema();
         boolean hasSchema = transaction.hasSchemaAfterChanges(temporarySchema, hasCommittedTemporarySchema);
