@@ -80,6 +80,43 @@ A gain of 3 to 6% in the first closes does not justify slower short queries afte
 `telecom_close.py` then ran once, with 4 such workers and 120 channels, beside a cluster of 5bc9a264. All answers were equal. Its four templates with large shuffles took 4, 13, 16 and 35% less CPU time, and sent 3 to 20% more
 bytes. That includes other changes to the engine in between.
 
+## On 400 workers
+
+[The third run](where-the-time-goes.md#the-third-run) had slower machines: the five templates without a large shuffle took 1.41 times as long. The last column divides by that. These are single warm closes at scale 25, and other changes lie between them too.
+
+| CPU seconds | Second run | Third run | At the second run's speed |
+|---|---|---|---|
+| `network_activity` | 1,912 | 1,241 | 880 |
+| `top_consignees` | 548 | 499 | 354 |
+| `underpriced_accounts` | 631 | 642 | 455 |
+| `depot_transfer_times` | 579 | 686 | 487 |
+| `missing_delivery_scans` | 447 | 534 | 379 |
+| All drivers | 5,464 | 5,461 | 3,870 |
+| Transport | 3,032 | 3,720 | 2,640 |
+| GB, and millions of packets | 161, 16.7 | 200, 17.6 | |
+
+**The packets did not fall.** That close had 145 failed attempts, wider scans and more bytes. Its workers sent 5.2 million messages with pages, 2.7 million probes and their replies, and only 0.2 million keep-alives.
+
+At scale 4, `network_activity` has 14 receivers, and its bytes at first doubled. Most of its pages mixed the value sets, and each task's first page of text was not compressed. Since 003cf313, a batch with a NULL column uses the
+shared buffer for any number of receivers. That took the template from 10.8 to 5.8 GB, against 5.2 with Zstandard.
+
+## On 24 workers
+
+611f4505 ran at scale 1 with seed 28477, as in [the earlier comparison](hot-keys.md#one-data-set-for-each-cluster). The four configurations alternated three times on 32 idle cores, and all 216,000 answers were right.
+
+| | 4 workers | 24 workers | 24, hot share 0.02 | 24, hot share 0.12 |
+|---|---|---|---|---|
+| First close (s) | 12.4 / 9.5 / 8.7 | 27.8 / 23.0 / 21.7 | 24.1 / 21.4 / 21.4 | 25.5 / 20.3 / 23.8 |
+| **Third close** | 7.7 / 8.0 / 7.0 | 11.4 / 10.8 / 10.3 | 11.9 / 9.7 / 10.7 | 11.8 / 10.3 / 10.7 |
+| Its p99 | 4.8 / 5.0 / 4.3 | 8.4 / 8.5 / 7.3 | 8.5 / 7.2 / 7.7 | 8.6 / 7.2 / 7.7 |
+| Its CPU seconds, as medians: drivers | 137 | 180 | 172 | 182 |
+| Compilers | 4 | 32 | 31 | 32 |
+| I/O threads | 5 | 18 | 18 | 17 |
+| Collector and other threads | 11 | 16 | 14 | 14 |
+
+Hot keys cost nothing at these shares. **24 workers have 71% of the speed of 4, against the target of 85%**, which is no better than before. They are on one host, so they compress nothing.
+Their 246 CPU seconds alone are 10.3 s on 24 cores. Even without any compilation they would reach only about 80%.
+
 ## Not built
 
 | Idea | Estimate |
@@ -92,4 +129,5 @@ bytes. That includes other changes to the engine in between.
 ## Wrong guesses
 
 - *Bytes are what the transport costs.* That came from a test with bulk data, in which every packet is full.
+- *Four small changes would remove a fifth of the packets.* The third run sent as many. Fewer streams, or fewer probes, are what is left.
 - *Small pages are the problem, so larger buffers solve it.* Allocating 8 MiB for a task of 40 ms costs what the larger pages save.
