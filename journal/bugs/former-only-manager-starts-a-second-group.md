@@ -23,13 +23,15 @@ ignore such a log, whose term can be the highest.
 Refusing `ADD MANAGER` until the option lists the others was rejected: changing the option needs a restart of the only manager, and a machine image restores the option too.
 
 While such a manager is cut off from all other managers, it still leads. The first worker that reaches it then [stops it](../../docs/architecture/manager.md#lost-history), as with any only manager on an old disk.
+From an empty disk it founds another cluster, which it keeps once that has committed commands. Nothing tells that from a new installation at the same address.
 
 While it caught up, this manager also sent pre-votes to the placeholder address in MicroRaft's initial view, which logged a stack trace each time. They are now dropped.
 
 ## Test
 
 `MembershipTest.loneFounderThatListsOnlyItselfRejoinsTheGrownGroup`, `loneFounderThatHasLedFromAnOldDiskDiscardsItsLog` and
-`ManagerChangeTest.founderThatListsOnlyItselfRejoinsWithAnOldOrEmptyDirectory` failed without the fix.
+`ManagerChangeTest.founderThatListsOnlyItselfRejoinsWithAnOldOrEmptyDirectory` failed without the fix, as did
+`MembershipTest.loneFounderThatHasLedFromAnEmptyDiskWithoutCommandsRejoins`. `loneFounderThatIsCutOffWithAnEmptyDiskFoundsNoCluster` is expected to fail.
 
 ## Cost
 

@@ -360,7 +360,7 @@ public final class RaftReplica {
             if (isAlone()
                     && packet.message() instanceof ProbeReply reply
                     && packet.clusterId() != 0
-                    && packet.clusterId() == identity.getClusterId()
+                    && log.getLastPosition().index() > 0
                     && log.getMembership().isOutgrownBy(config.self(), reply.membership())) {
                 throw new OutgrownLogException(reply.membership());
             }

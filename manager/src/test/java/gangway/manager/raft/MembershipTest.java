@@ -2,6 +2,7 @@ package gangway.manager.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.VerifyException;
 import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.raft.SimulatedGroup.Member;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the members, and planned stops. Random schedules rarely reach the cases with stale disks. */
 final class MembershipTest {
@@ -212,6 +214,31 @@ final class MembershipTest {
         group.assertCatchUpAndProgress();
         assertThat(group.listMembers(Status.LEADING)).hasSize(1);
         assertThat(leader.receivers).containsOnly("m1", "m2");
+    }
+
+    @Test
+    void loneFounderThatHasLedFromAnEmptyDiskWithoutCommandsRejoins() {
+        restartLoneFounderCutOffWithEmptyDisk(/* isIdle= */ true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "former-only-manager-starts-a-second-group", withExceptions = VerifyException.class)
+    void loneFounderThatIsCutOffWithAnEmptyDiskFoundsNoCluster() {
+        restartLoneFounderCutOffWithEmptyDisk(/* isIdle= */ false);
+    }
+
+    private void restartLoneFounderCutOffWithEmptyDisk(boolean isIdle) {
+        startGroup(1, 3);
+        addMember(1);
+        addMember(2);
+        group.isolateMember(leader);
+        group.isIdle = isIdle;
+        leader.restartFrom(StoredState.INITIAL);
+        group.runFor(5000);
+
+        group.healLinks();
+
+        group.assertCatchUpAndProgress();
     }
 
     @Test
