@@ -119,7 +119,7 @@ class DecimalArithmeticTest {
             BigDecimal dividend = drawFactor(2, 40);
             BigDecimal divisor = drawFactor(1, 20);
             BigDecimal quotient = ArithmeticOperator.DIVIDE.applyToNumerics(dividend, divisor);
-            BigDecimal limit = quotient.round(new MathContext(random.nextInt(10, 22)));
+            BigDecimal limit = quotient.round(new MathContext(random.nextInt(14, 22)));
             rows.add(List.of(dividend, divisor, limit));
             expected.add(List.of(
                     ComparisonOperator.findBySymbol(operator).orElseThrow().acceptsOrder(quotient.compareTo(limit))));
