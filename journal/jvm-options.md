@@ -161,3 +161,23 @@ parallel collector was no faster than one with G1, if both had huge pages (4.1, 
   batch, and 213 ns with the loaded vector as the receiver. `WidthLoops.widenBytes` once allocated 2 GB per worker and run
   in a reinterpretation that is now a cast. A worker with that flag now allocates no vector in a warm month-end run.
   Either fault may have affected single figures above, including those of ZGC and Shenandoah.
+
+## Boxed vectors
+
+Now and then a worker allocated an object for each vector of one kernel, until its restart. [The third pass](engine-third-pass.md) saw it once in `CopyLoops.copyPrefixes`. Later
+`HashLoops.loadSlots` allocated 37 GB in one close, beside 28 GB of everything else. Four further starts did not repeat it.
+
+The result of a vector load has no exact class while C2 parses the kernel, so the calls on it follow the type profiles inside the Vector API, which all kernels share. `WidthLoops` uses
+byte vectors of four widths, so those profiles depend on which queries came first. A program that first stores vectors of some widths, and then times the loop of `loadSlots`, reproduces it:
+
+| Widths in the profile | Options | Bytes allocated per row | ns per row |
+|---|---|---|---|
+| One, or three and more | The worker's | 0 | 0.9 to 1.6 |
+| Two, in 6 of 8 trials | The worker's | 80 | 44 to 59 |
+| Two | `-XX:-UseTypeSpeculation` | 80 | 37 to 49 |
+| Two | `-XX:TypeProfileLevel=0` | 80, in 5 of 6 trials | 37 to 46 |
+| Two | `-XX:-UseTypeProfile` | 0 | 1.1 to 1.9 |
+| Two | **`-XX:-UseBimorphicInlining`** | 0 | 1.1 to 1.7 |
+
+Workers now have the last option (4869ec76), which changes the least. Its cost elsewhere was not measured by itself; all virtual calls together are about 2% of a worker's time in the close.
+Coordinators keep the default, since most of their work is not in kernels.
