@@ -112,7 +112,7 @@ class SortTest {
         boolean isNumeric = random.nextBoolean();
         List<List<Object>> rows = TestRows.createRows(20_000, index -> {
             // In ascending input, the first cut already has all the first rows of an ascending order.
-            long value = seed % 4 == 0 ? index : random.nextLong(distinctCount) - distinctCount / 2;
+            long value = seed % 4 == 0 ? index : random.nextLong(distinctCount) - distinctCount / 2L;
             BigDecimal number = index == 15_000 ? BigDecimal.TEN.pow(25).setScale(2) : BigDecimal.valueOf(value, 2);
             return TestRows.createRow(
                     random.nextInt(100) < nullPercent ? null : isNumeric ? number : (Object) value, index);
