@@ -86,5 +86,7 @@ def test_pre_hook_chooses_the_distribution_key_of_one_model(run_sql):
 
 def test_function_is_called_with_its_database(run_sql, schema):
     name = f'"gangway"."{schema}"."add_tax"'
-    run_sql(f"create or replace function {name} (amount numeric) returns numeric language sql as $$ select amount * 2 $$")
+    run_sql(
+        f"create or replace function {name} (amount numeric) returns numeric language sql as $$ select amount * 2 $$"
+    )
     assert run_sql(f"select {name}(3), 'add_tax'::regproc::text") == [(6, "add_tax")]

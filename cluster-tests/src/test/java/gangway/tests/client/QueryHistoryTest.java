@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the query history, the login history and the usage contain, and who sees it. */
 final class QueryHistoryTest {
@@ -106,6 +107,28 @@ final class QueryHistoryTest {
 
         finance.assertRows("TABLE ledger.recorded_teams UNION ALL TABLE ledger.charged_teams", "finance", "finance");
         finance.execute("DROP VIEW ledger.recorded_teams", "DROP MATERIALIZED VIEW ledger.charged_teams");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The query history counts toward no storage_limit", withExceptions = AssertionError.class)
+    void historyOfATeamStaysWithinItsStorageLimit() throws SQLException {
+        admin.execute("CREATE TEAM limited WITH (storage_limit = '1MB')");
+        try (SqlClient limited = connect(0, "limited")) {
+            for (int index = 0; index < 40; index++) {
+                limited.assertError("22012", "SELECT 1 / 0 /* %s */".formatted("x".repeat(60_000)));
+            }
+            assertHistory(limited, "no_statement_has_this", "sql");
+            limited.assertRows("SELECT sum(length(sql)) < 1 << 20 FROM gangway.query_history", "t");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The analysis of a past read is denied before its tables are noted",
+            withExceptions = AssertionError.class)
+    void deniedPastReadListsItsTable() throws SQLException {
+        sales.assertError("42501", "SELECT id AS past_marker FROM ledger.charges FOR SYSTEM_TIME AS OF now()");
+        assertHistory(sales, "past_marker", "tables_read", "{ledger.charges}");
     }
 
     @Test
@@ -338,13 +361,13 @@ final class QueryHistoryTest {
     @Test
     void longStatementsInQuickSuccessionAreNotRefused() throws SQLException {
         finance.execute("CREATE TABLE public.probed AS SELECT 1 AS id");
-        try (SqlClient client = connect(0, "verbose")) {
+        try (SqlClient client = connect(0, "flooding")) {
             // Three times the limit of the outbox, which a writer that pauses after each page cannot keep up with.
             for (int index = 0; index < 1600; index++) {
                 client.execute("SELECT id FROM probed /* " + "x".repeat(60_000) + " */");
             }
         }
-        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE team = 'verbose'", "1600");
+        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE team = 'flooding'", "1600");
     }
 
     @Test
