@@ -361,13 +361,13 @@ final class QueryHistoryTest {
     @Test
     void longStatementsInQuickSuccessionAreNotRefused() throws SQLException {
         finance.execute("CREATE TABLE public.probed AS SELECT 1 AS id");
-        try (SqlClient client = connect(0, "flooding")) {
+        try (SqlClient client = connect(0, "verbose")) {
             // Three times the limit of the outbox, which a writer that pauses after each page cannot keep up with.
             for (int index = 0; index < 1600; index++) {
                 client.execute("SELECT id FROM probed /* " + "x".repeat(60_000) + " */");
             }
         }
-        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE team = 'flooding'", "1600");
+        admin.waitForRows("SELECT count(*) FROM gangway.query_history WHERE team = 'verbose'", "1600");
     }
 
     @Test
