@@ -4,6 +4,7 @@ import static gangway.control.catalog.User.ADMINISTRATOR_NAME;
 import static gangway.migration.Transcoder.transcodeRecord;
 
 import gangway.control.admission.AdmissionScheduler;
+import gangway.control.state.AuditRegistry;
 import gangway.control.state.LiveTicket;
 import gangway.control.state.TicketHistory;
 import gangway.control.state.TicketRegistry;
@@ -38,7 +39,7 @@ final class TicketConverter {
                 history,
                 tickets.usageByTeam(),
                 RequestConverter.convertRequests(history, released.clusterTimeMillis()),
-                null);
+                AuditRegistry.Snapshot.EMPTY);
     }
 
     /** Converts by way of a block, whose reader supplies the components that the release did not store. */

@@ -43,7 +43,7 @@ public final class AuditRegistry {
             AuditOutbox.Snapshot outbox,
             Map<String, Long> omittedCountsByTeam,
             AuditSpace.Snapshot space) {
-        static final Snapshot EMPTY = new Snapshot(
+        public static final Snapshot EMPTY = new Snapshot(
                 0, List.of(), new AuditOutbox.Snapshot(0, List.of()), Map.of(), new AuditSpace.Snapshot(Map.of(), 0));
     }
 
