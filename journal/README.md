@@ -103,6 +103,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Sort once, evaluate windows by batch, and limit ranks before sorting](sorts-and-windows.md)
 - [Sort short runs by counting, and avoid sorts for windows](short-run-sort.md)
 - [How far grouping, DISTINCT and windows are from the hardware's limit](operator-roofline.md)
+- [Find the close's idle quarter, and remove some slow paths](engine-fourth-pass.md)
+- [Reuse the arrays that survive a young collection](array-pool.md)
 - [Keep the cost per row level when operators spill](spill-scaling.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
 - [Evaluate fewer rows: once per value, by range, and cheapest first](scalar-evaluation.md)
@@ -142,6 +144,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [Send fewer, larger messages, and choose replicas by backlog](wide-exchanges.md)
 - [Schedule by work, and count the plans that have not started](scheduling-by-work.md)
+- [Predict the close on 400 and 1,000 servers](scale-out-model.md)
 - [Remove the work that only a wide shuffle has](wide-shuffles.md)
 - [Shorten the first close on one-core workers](cold-starts.md)
 

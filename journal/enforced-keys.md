@@ -44,6 +44,8 @@ these show proportions only. Rates are the medians of three runs of 3 s, and CPU
 So the cost is nearly level for rising keys, and not for scattered ones. In single runs on 500,000 rows, psycopg's pipeline gave 57,000 rows/s, and JDBC
 9,000 to 11,000 where each 256 statements need a ticket: with autocommit, for `UPDATE`, or for an upsert that adds to a total.
 
+[Benchmarks](../docs/benchmarks.md#writes) has the rates on an idle machine, and beside the close.
+
 | Change | Gain, in single runs |
 |---|---|
 | Compaction of keyed tables works | Adding upserts with autocommit: from 5,400 to 6,400 rows/s |

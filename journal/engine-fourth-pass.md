@@ -100,3 +100,8 @@ had 0.4 s of that code, so there is nothing to single out.
 
 - *A close on four workers costs twice as much as on one.* It did with 1.2 GB of query memory on each, where the consolidated joins spilled.
 - *The idle time is at the start and the tail.* The start is busy, with the client and the coordinators.
+
+## Against DuckDB
+
+[Benchmarks](../docs/benchmarks.md#closes-on-one-machine) has the alternating runs of 9935e65b: 8.5 s against 27.9 s, or 3.3 times. The previous figure, for 323bd9a8 without a query history, was 3.7 times: 8.6 / 12.2 / 8.1 s
+against 31.9 / 36.4 / 29.6 s, with another seed on a contended host. Gangway's time is the same in both, and DuckDB's is shorter. The two builds have not alternated with each other.

@@ -500,3 +500,4 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [A refresh gave one user's privileges to the whole team](refresh-with-personal-privileges.md)
 - [No team could create a view of its query history](view-of-the-query-history.md)
 - [Two open transactions made a third team's lookups fail](open-transactions-fill-the-history-outbox.md)
+- [An expired user could still commit and fetch](commit-of-an-expired-user.md)
