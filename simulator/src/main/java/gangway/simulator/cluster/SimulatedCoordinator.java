@@ -7,7 +7,6 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.TeamSettings;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.layout.CopyPass;
@@ -19,18 +18,14 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
-import gangway.control.query.AttemptTracker;
-import gangway.control.query.DiscardBudget;
 import gangway.control.query.FailureCause;
 import gangway.control.query.ReplanPolicy;
 import gangway.control.query.RetryPolicy;
 import gangway.control.query.SilenceDetector;
-import gangway.control.query.StallPolicy;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.QueryRequest;
-import gangway.plan.Split;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -38,30 +33,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Hosts a {@link CoordinatorController}, and runs the attempts of model queries. */
+/** Hosts a {@link CoordinatorController}, and submits and plans model queries. */
 final class SimulatedCoordinator extends SimulatedNode {
     private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled by the client");
-    private static final long SUSPICION_DURATION_MILLIS = 3_000;
     static final long TICKS_PER_ATTEMPT_TICK = SilenceDetector.TICK_INTERVAL.toMillis() / Timeouts.TICK_INTERVAL_MILLIS;
 
     private final Map<Long, SimulatedQuery> queriesById = new LinkedHashMap<>();
-    private final Map<Long, SimulatedQuery> queriesByGrantIndex = new LinkedHashMap<>();
+    private final SimulatedExecutor executor = new SimulatedExecutor(this);
 
     /** For each pending request, the committed catalog version at its start. */
     private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
-
-    /** The model of the workers' health: a worker that an attempt has lost is suspected for a fixed time. */
-    private final Map<Integer, Long> suspicionEndMillisByWorker = new HashMap<>();
 
     private final Deque<CoordinatorEffect> pendingEffects = new ArrayDeque<>();
     private final Map<Long, Consumer<@Nullable SqlError>> commitListenersByRequestId = new HashMap<>();
     private final Map<Long, Consumer<ReadResult>> readListenersByRequestId = new HashMap<>();
     private @Nullable SimulatedLayouts layouts;
     private @Nullable CoordinatorController controller;
-    private DiscardBudget discardBudget = new DiscardBudget();
     private long tickCount;
     private long leaderTerm;
     private long leaderChangedAtMillis;
@@ -86,9 +75,8 @@ final class SimulatedCoordinator extends SimulatedNode {
                 getController().allocateId(), request, simulation.storageChecker.getConfirmedRowCount(), this));
     }
 
-    boolean isUnavailable(int workerIndex) {
-        return !getController().getCatalog().getWorker(workerIndex).isAlive()
-                || readClockMillis() < suspicionEndMillisByWorker.getOrDefault(workerIndex, Long.MIN_VALUE);
+    SimulatedExecutor getExecutor() {
+        return executor;
     }
 
     boolean hasNewLeader() {
@@ -189,64 +177,33 @@ final class SimulatedCoordinator extends SimulatedNode {
     void onCrash() {
         simulation.ledgerChecker.onCoordinatorCrashed(getController().getCoordinatorId());
         queriesById.clear();
-        queriesByGrantIndex.clear();
-
+        executor.onCrash();
         commitListenersByRequestId.clear();
         readListenersByRequestId.clear();
         minVersionsByRequestId.clear();
-        suspicionEndMillisByWorker.clear();
-        discardBudget = new DiscardBudget();
     }
 
     @Override
     void onTick() {
         performEffects(getController().onTick(readClockMillis()));
         if (++tickCount % TICKS_PER_ATTEMPT_TICK == 0) {
-            List.copyOf(queriesByGrantIndex.keySet())
-                    .forEach(grantIndex -> notifyAttempt(grantIndex, this::advanceAttempt));
+            executor.onTick();
             performEffects(getController().reportLoads(List.of()));
             getLayouts().onTick();
         }
     }
 
-    /** In the model, a worker that this coordinator cannot reach gets the verdict <em>unreachable</em> at a random time. */
-    private void advanceAttempt(SimulatedAttempt attempt) {
-        attempt.onTick();
-        for (int workerIndex : attempt.tracker.listUnconfirmedWorkers()) {
-            if (!canReach(simulation.network.getNode(
-                            attempt.catalog.getWorker(workerIndex).getAddress()))
-                    && loop.drawBoolean(0.05)) {
-                attempt.tracker.onLinkBroken(workerIndex, () -> {
-                    boolean isAllowed = discardBudget.tryDiscard(attempt.startMillis, readClockMillis());
-                    simulation.incrementCounter(isAllowed ? Counter.DISCARDED_ATTEMPTS : Counter.REFUSED_DISCARDS);
-                    return isAllowed;
-                });
-            }
-        }
-    }
-
     @Override
     void onMessage(SimulatedNode sender, Object message) {
-        switch (message) {
-            case TaskMessage.KeepAlive(long grantIndex, int workerIndex) ->
-                notifyAttempt(grantIndex, attempt -> attempt.tracker.onKeepAlive(workerIndex));
-            case TaskMessage.Finished(long grantIndex, int workerIndex) ->
-                notifyAttempt(grantIndex, attempt -> attempt.tracker.onWorkerFinished(workerIndex, Integer.MAX_VALUE));
-            case TaskMessage.Report report ->
-                notifyAttempt(report.grantIndex(), attempt -> {
-                    if (attempt.tracker.onReport(
-                            report.workerIndex(), report.splitIndex(), report.isConfirmation(), report.failure())) {
-                        attempt.splitReports.add(report);
-                    }
-                });
-            default -> {
-                if (message instanceof CoordinatorMessage.EventBatch batch && batch.term() != leaderTerm) {
-                    leaderTerm = batch.term();
-                    leaderChangedAtMillis = readClockMillis();
-                }
-                performEffects(getController().onMessage(sender.name, (CoordinatorMessage) message, readClockMillis()));
-            }
+        if (message instanceof TaskMessage taskMessage) {
+            executor.onMessage(taskMessage);
+            return;
         }
+        if (message instanceof CoordinatorMessage.EventBatch batch && batch.term() != leaderTerm) {
+            leaderTerm = batch.term();
+            leaderChangedAtMillis = readClockMillis();
+        }
+        performEffects(getController().onMessage(sender.name, (CoordinatorMessage) message, readClockMillis()));
     }
 
     /** Effects that cause further calls are performed first in, first out, as a real host's queues do. */
@@ -277,7 +234,7 @@ final class SimulatedCoordinator extends SimulatedNode {
                     CoordinatorEffect.TicketsErased _,
                     CoordinatorEffect.TicketQueued _ -> {}
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
-                notifyAttempts(tracker -> tracker.onWorkersLost(index -> index == workerIndex, "%s was lost"));
+                executor.notifyAttempts(tracker -> tracker.onWorkersLost(index -> index == workerIndex, "%s was lost"));
             case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) -> acknowledgeTicket(queryId, ticketId);
             case CoordinatorEffect.TicketJoined(long queryId, long ticketId) -> {
                 simulation.incrementCounter(Counter.JOINS);
@@ -290,7 +247,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             }
             case CoordinatorEffect.PlanRequired(long queryId) -> planQuery(queryId);
             case CoordinatorEffect.PlanReviewDue(long queryId) -> reviewPlan(queryId);
-            case CoordinatorEffect.TicketGranted granted -> startAttempt(granted);
+            case CoordinatorEffect.TicketGranted granted ->
+                executor.startAttempt(requireNonNull(queriesById.get(granted.queryId())), granted);
             case CoordinatorEffect.QueryEnded ended -> {
                 SimulatedQuery query = queriesById.get(ended.queryId());
                 if (query != null) {
@@ -370,163 +328,11 @@ final class SimulatedCoordinator extends SimulatedNode {
         performEffects(getController().submitQuery(query.queryId, query.request, demand));
     }
 
-    private void startAttempt(CoordinatorEffect.TicketGranted granted) {
-        SimulatedQuery query = requireNonNull(queriesById.get(granted.queryId()));
-        Grant grant = granted.grant();
-        if (query.attempt != null) {
-            throw new PromiseViolation(
-                    "P4", "ticket %s was granted while its attempt still runs".formatted(grant.ticketId()));
-        }
-        query.retries.onGranted(grant);
-        simulation.storageChecker.checkFreshness(granted.catalog(), query.minRowCount);
-        QueryModel.Plan plan;
-        try {
-            plan = query.createPlan(granted.catalog());
-        } catch (SqlException exception) {
-            // A model statement needs no memory, so it never waits for it.
-            var release = (ReplanPolicy.ReleaseGrant)
-                    query.replans.onStartFailed(exception.getError(), /* usesWorkers= */ true);
-            releaseGrant(query, grant, List.of(), release.outcome());
-            return;
-        }
-        Demand demand = plan.toDemand(query.replans.getConstraints());
-        if (!plan.vector().equals(grant.vector())) {
-            releaseGrant(query, grant, List.of(), query.retries.returnUnusedGrant(demand));
-            return;
-        }
-        if (grant.vector().getWorkerCount() == 0) {
-            query.splits = null;
-        }
-        query.attempt = new SimulatedAttempt(granted, query.model, plan, this::sendMessage, readClockMillis());
-        if (simulation.scenario.changesLayout() && query.model.isWrite()) {
-            query.attempt.modelRows(simulation.rowModel, query.pass);
-        }
-        queriesByGrantIndex.put(grant.grantIndex(), query);
-        query.retries.onAttemptStarted(grant);
-        if (query.model.isWrite()) {
-            query.stalls.onAttemptStarted();
-            scheduleStallCheck(query, query.attempt);
-        }
-        if (demand.allowsMinimalVector()) {
-            TeamSettings settings = granted.catalog().getTeamSettings(grant.team());
-            scheduleTask(
-                    ReplanPolicy.getMinimalVectorTimeoutMillis(settings),
-                    () -> abandonAttempt(grant, query.replans::onMinimalVectorTimeout));
-        }
-        startNextSplit(query, query.attempt);
-    }
-
-    /** In the model, the disk of a worker is stalled while its process does not run. */
-    private void scheduleStallCheck(SimulatedQuery query, SimulatedAttempt attempt) {
-        scheduleTask(
-                StallPolicy.CHECK_INTERVAL_MILLIS,
-                () -> abandonAttempt(attempt.grant, () -> {
-                    boolean isStalled = attempt.tracker.listUnconfirmedWorkers().stream()
-                            .map(workerIndex -> getController()
-                                    .getCatalog()
-                                    .getWorker(workerIndex)
-                                    .getAddress())
-                            .anyMatch(address ->
-                                    !simulation.network.getNode(address).isRunning());
-                    scheduleStallCheck(query, attempt);
-                    return query.stalls.onCheck(isStalled ? StallPolicy.Stall.REPLICA : null);
-                }));
-    }
-
-    /** Asks {@code policy} if the attempt of {@code grant} still runs, and fails it with any cause that results. */
-    private void abandonAttempt(Grant grant, Supplier<@Nullable FailureCause> policy) {
-        notifyAttempt(grant.grantIndex(), attempt -> {
-            FailureCause cause = policy.get();
-            if (cause != null) {
-                simulation.incrementCounter(Counter.ABANDONED_ATTEMPTS);
-                attempt.tracker.fail(cause);
-            }
-        });
-    }
-
-    private void startNextSplit(SimulatedQuery query, SimulatedAttempt attempt) {
-        Split split = query.splits == null ? null : query.splits.findNextSplit();
-        long bucketCount = query.splits == null ? Split.BUCKET_COUNT : split == null ? 0 : split.countBuckets();
-        attempt.sendStarts(split, query.model.durationMillis() * bucketCount / Split.BUCKET_COUNT, readClockMillis());
-    }
-
-    private void notifyAttempts(Consumer<AttemptTracker> event) {
-        List.copyOf(queriesByGrantIndex.keySet())
-                .forEach(grantIndex -> notifyAttempt(grantIndex, attempt -> event.accept(attempt.tracker)));
-    }
-
-    private void notifyAttempt(long grantIndex, Consumer<SimulatedAttempt> event) {
-        SimulatedQuery query = queriesByGrantIndex.get(grantIndex);
-        if (query == null) {
-            return;
-        }
-        SimulatedAttempt attempt = requireNonNull(query.attempt);
-        event.accept(attempt);
-        switch (attempt.tracker.getState()) {
-            case RUNNING -> {}
-            case SPLIT_FINISHED -> {
-                var output = new SimulatedQuery.SplitOutput(
-                        attempt.grant.vector().getWorkerCount(), List.copyOf(attempt.splitReports));
-                requireNonNull(query.splits).addOutput(output, readClockMillis() - attempt.splitStartMillis);
-                query.retries.onSplitFinished();
-                startNextSplit(query, attempt);
-            }
-            case ENDED -> finishAttempt(query, attempt);
-        }
-    }
-
-    private void finishAttempt(SimulatedQuery query, SimulatedAttempt attempt) {
-        queriesByGrantIndex.remove(attempt.grant.grantIndex());
-        query.attempt = null;
-        List<Integer> unconfirmedWorkers = attempt.tracker.listUnconfirmedWorkers();
-        FailureCause failure = attempt.tracker.getFailure();
-        if (failure instanceof FailureCause.NodeLoss loss) {
-            loss.suspectedWorkers()
-                    .forEach(worker ->
-                            suspicionEndMillisByWorker.put(worker, readClockMillis() + SUSPICION_DURATION_MILLIS));
-        } else if (failure == null && query.model.isWrite() && query.pass == null) {
-            failure = findConflict(attempt);
-        }
-        switch (query.retries.onAttemptEnded(failure)) {
-            case RetryPolicy.TicketAction action -> performTicketAction(query, action);
-            case RetryPolicy.Fail(SqlError error) ->
-                releaseGrant(query, attempt.grant, unconfirmedWorkers, new Outcome.Failed(error));
-            case RetryPolicy.Requeue(FailureCause cause) -> {
-                query.onAttemptLost(cause, readClockMillis() - attempt.startMillis);
-                Outcome outcome =
-                        query.replans.planRetry(attempt.grant, cause, attempt.catalog, query.getWrittenTableId());
-                releaseGrant(query, attempt.grant, unconfirmedWorkers, outcome);
-            }
-            case RetryPolicy.Succeed() -> {
-                releaseGrant(query, attempt.grant, unconfirmedWorkers, new Outcome.Succeeded(null));
-                if (query.splits != null) {
-                    simulation.incrementCounter(Counter.SPLIT_QUERIES);
-                    query.checkOutputs(query.splits.listOutputs());
-                } else if (query.pass != null) {
-                    getLayouts().onPassSucceeded(query, attempt.createChange());
-                } else if (query.model.isWrite()) {
-                    // The delay is the rest of the transaction.
-                    scheduleTask(loop.drawDuration(3_000), () -> commitWrite(attempt));
-                }
-            }
-        }
-    }
-
-    /** Tries the write on the catalog replica, as the real coordinator does before it releases the grant. */
-    private @Nullable FailureCause findConflict(SimulatedAttempt attempt) {
-        try {
-            var _ = getController().getCatalog().applyChanges(List.of(attempt.createChange()));
-            return null;
-        } catch (SqlException exception) {
-            simulation.incrementCounter(Counter.EARLY_CONFLICTS);
-            return FailureCause.fromCommitError(exception.getError());
-        }
-    }
-
-    private void performTicketAction(SimulatedQuery query, RetryPolicy.TicketAction action) {
+    void performTicketAction(SimulatedQuery query, RetryPolicy.TicketAction action) {
         switch (action) {
             case RetryPolicy.StopAttempt(FailureCause cause) ->
-                notifyAttempt(requireNonNull(query.attempt).grant.grantIndex(), attempt -> attempt.tracker.fail(cause));
+                executor.notifyAttempt(
+                        requireNonNull(query.attempt).grant.grantIndex(), attempt -> attempt.tracker.fail(cause));
             case RetryPolicy.SubmitTicket() -> submitTicket(query);
             case RetryPolicy.EndTicket(SqlError error) -> {
                 queriesById.remove(query.queryId);
@@ -535,24 +341,14 @@ final class SimulatedCoordinator extends SimulatedNode {
         }
     }
 
-    private void releaseGrant(SimulatedQuery query, Grant grant, List<Integer> unconfirmedWorkers, Outcome outcome) {
+    void releaseGrant(SimulatedQuery query, Grant grant, List<Integer> unconfirmedWorkers, Outcome outcome) {
         if (!(outcome instanceof Outcome.Retry)) {
             queriesById.remove(query.queryId);
         }
         performEffects(getController().releaseGrant(query.queryId, grant, unconfirmedWorkers, 0, outcome));
     }
 
-    private void commitWrite(SimulatedAttempt attempt) {
-        CatalogChange.AppendWrite change = attempt.createChange();
-
-        simulation.storageChecker.onCommitRequested(attempt.grant, change);
-        commitChanges(
-                List.of(change),
-                List.of(change.writeId()),
-                error -> simulation.storageChecker.onCommitAnswered(change.writeId(), error));
-    }
-
-    private void sendMessage(String address, Object message) {
+    void sendMessage(String address, Object message) {
         simulation.network.sendMessage(this, address, message);
     }
 

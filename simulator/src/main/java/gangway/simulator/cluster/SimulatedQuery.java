@@ -73,7 +73,7 @@ final class SimulatedQuery implements ReplanPolicy.Planner {
 
     @Override
     public boolean usesUnavailableWorker(ResourceVector vector) {
-        return Arrays.stream(vector.getWorkers()).anyMatch(coordinator::isUnavailable);
+        return Arrays.stream(vector.getWorkers()).anyMatch(coordinator.getExecutor()::isUnavailable);
     }
 
     @Override
