@@ -88,7 +88,7 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
             if (view.getAccess().identity().isAdministrator()) {
                 throw SessionState.createConnectionRequired("an administrator's refresh of a team's materialized view");
             }
-            session.changeSetting(Setting.ROLE.getSqlName(), owner, /* isLocal= */ true);
+            session.getSettingEditor().changeSetting(Setting.ROLE.getSqlName(), owner, /* isLocal= */ true);
         }
         removeRows(table, /* willPopulate= */ true);
         return analyzeInsert(table);

@@ -73,11 +73,12 @@ final class StatementContext implements EvaluationContext {
         return switch (name) {
             case "current_setting" ->
                 arguments.getCount() > 1 && arguments.getBoolean(1)
-                        ? session.findSetting(arguments.getString(0))
-                        : session.requireSetting(arguments.getString(0));
+                        ? session.getSettingEditor().findSetting(arguments.getString(0))
+                        : session.getSettingEditor().requireSetting(arguments.getString(0));
             case "set_config" -> {
-                session.changeSetting(arguments.getString(0), arguments.getString(1), arguments.getBoolean(2));
-                yield session.requireSetting(arguments.getString(0));
+                session.getSettingEditor()
+                        .changeSetting(arguments.getString(0), arguments.getString(1), arguments.getBoolean(2));
+                yield session.getSettingEditor().requireSetting(arguments.getString(0));
             }
             case "pg_cancel_backend" -> signalSession(arguments.getInt(0), false);
             case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);

@@ -72,7 +72,7 @@ final class SessionStatements {
         Transaction transaction = session.getTransaction();
         return switch (statement) {
             case SessionStatement.SetSetting set -> changeSetting(set);
-            case SessionStatement.ResetAll() -> runCommand("RESET", session::resetSettings);
+            case SessionStatement.ResetAll() -> runCommand("RESET", session.getSettingEditor()::resetSettings);
             case SessionStatement.Show show -> showSetting(show.name());
             case SessionStatement.Begin begin ->
                 runCommand("BEGIN", () -> transactionControl.beginBlock(begin.modes()));
@@ -149,12 +149,14 @@ final class SessionStatements {
             warnOutsideBlock("SET LOCAL");
         }
         if (statement.values().isEmpty()) {
-            return runCommand("RESET", () -> session.changeSetting(statement.name(), null, statement.isLocal()));
+            return runCommand(
+                    "RESET",
+                    () -> session.getSettingEditor().changeSetting(statement.name(), null, statement.isLocal()));
         }
         List<String> values = Setting.findSetting(statement.name()) == Setting.SEARCH_PATH
                 ? Lists.transform(statement.values(), Identifiers::quoteIfNeeded)
                 : statement.values();
-        session.changeSetting(statement.name(), String.join(", ", values), statement.isLocal());
+        session.getSettingEditor().changeSetting(statement.name(), String.join(", ", values), statement.isLocal());
         if (session.getRequestIds().hasStatements()) {
             // If this has set a committed request id, the next read must not see the earlier writes twice.
             transactionControl.detectRepeat();
@@ -171,9 +173,10 @@ final class SessionStatements {
     private StatementResult showSetting(String name) {
         List<List<String>> rows = name.equals(ALL_SETTINGS)
                 ? Stream.of(Setting.values())
-                        .map(setting -> List.of(setting.getSqlName(), session.requireSetting(setting.getSqlName())))
+                        .map(setting -> List.of(
+                                setting.getSqlName(), session.getSettingEditor().requireSetting(setting.getSqlName())))
                         .toList()
-                : List.of(List.of(session.requireSetting(name)));
+                : List.of(List.of(session.getSettingEditor().requireSetting(name)));
         return StatementResult.Rows.fromText("SHOW", describeShow(name), rows);
     }
 
@@ -254,8 +257,8 @@ final class SessionStatements {
         transaction.requireSingleStatement("DISCARD ALL");
         portals.closeAll();
         preparedStatements.removeAll();
-        session.changeSetting(Setting.ROLE.getSqlName(), null, false);
-        session.resetSettings();
+        session.getSettingEditor().changeSetting(Setting.ROLE.getSqlName(), null, false);
+        session.getSettingEditor().resetSettings();
         dropTemporaryTables();
         // The closed portals and statements can't be restored, so a later error in a pipeline must not undo the rest.
         transactionControl.commit();

@@ -45,14 +45,18 @@ final class TransactionControl {
     void applyModes(SessionStatement.TransactionModes modes, boolean isSessionDefault) {
         String prefix = isSessionDefault ? "default_" : "";
         if (modes.isolationLevel() != null) {
-            session.changeSetting(
-                    prefix + Setting.TRANSACTION_ISOLATION.getSqlName(), modes.isolationLevel(), !isSessionDefault);
+            session.getSettingEditor()
+                    .changeSetting(
+                            prefix + Setting.TRANSACTION_ISOLATION.getSqlName(),
+                            modes.isolationLevel(),
+                            !isSessionDefault);
         }
         if (modes.isReadOnly() != null) {
-            session.changeSetting(
-                    prefix + Setting.TRANSACTION_READ_ONLY.getSqlName(),
-                    modes.isReadOnly().toString(),
-                    !isSessionDefault);
+            session.getSettingEditor()
+                    .changeSetting(
+                            prefix + Setting.TRANSACTION_READ_ONLY.getSqlName(),
+                            modes.isReadOnly().toString(),
+                            !isSessionDefault);
         }
     }
 

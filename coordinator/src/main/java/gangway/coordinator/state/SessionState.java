@@ -9,8 +9,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.User;
-import gangway.control.ticket.Priority;
-import gangway.control.ticket.PriorityRules;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.audit.StatementRecorder;
@@ -53,6 +51,7 @@ public final class SessionState {
     private final SessionMemory memory;
     private final RequestIds requestIds;
     private final SessionSequences sequences = new SessionSequences(this);
+    private final SettingEditor settingEditor = new SettingEditor(this);
     private final StatementRecorder recorder;
     private volatile @Nullable SqlError drainCause;
     private volatile Identity latestIdentity;
@@ -123,6 +122,10 @@ public final class SessionState {
     /** Thread-safe. */
     public Settings getSettings() {
         return transaction.getSettings();
+    }
+
+    public SettingEditor getSettingEditor() {
+        return settingEditor;
     }
 
     /** Returns the identity under which the latest statement ran. Thread-safe. */
@@ -245,7 +248,7 @@ public final class SessionState {
     /** Runs {@code action} as after {@code SET ROLE team}. */
     public <T> T executeAsTeam(String team, Supplier<T> action) {
         Settings settings = getSettings();
-        changeSetting(Setting.ROLE.getSqlName(), team, /* isLocal= */ true);
+        settingEditor.changeSetting(Setting.ROLE.getSqlName(), team, /* isLocal= */ true);
         try {
             return action.get();
         } finally {
@@ -400,79 +403,7 @@ public final class SessionState {
                 : ForkJoinPool.commonPool().schedule(action, delayMillis, TimeUnit.MILLISECONDS);
     }
 
-    public @Nullable String findSetting(String name) {
-        return Setting.findSetting(name) == Setting.REQUEST_ID
-                ? requestIds.getLatestId()
-                : getSettings().findValue(name);
-    }
-
-    public String requireSetting(String name) {
-        String value = findSetting(name);
-        if (value == null) {
-            throw Settings.createUnknownNameError(name);
-        }
-        return value;
-    }
-
-    /** Sets a value or, if {@code value} is null, resets it. A local value lasts until the transaction ends. */
-    public void changeSetting(String name, @Nullable String value, boolean isLocal) {
-        Setting.requireUserSettable(name);
-        Setting setting = Setting.findSetting(name);
-        if (setting == Setting.REQUEST_ID) {
-            requestIds.setId(value == null ? "" : Settings.normalizeValue(name, value));
-            return;
-        }
-        boolean isDefaultMode =
-                setting == Setting.DEFAULT_TRANSACTION_ISOLATION || setting == Setting.DEFAULT_TRANSACTION_READ_ONLY;
-        Settings newSettings =
-                (isDefaultMode ? getSettings().withFixedModes() : getSettings()).withValue(name, value, isLocal);
-        if (setting == Setting.TRANSACTION_ISOLATION
-                && (transaction.hasAccessedData() || transaction.hasSavepoint())
-                && !newSettings.getValue(setting).equals(getSettings().getValue(setting))) {
-            throw new SqlException(
-                    SqlState.ACTIVE_SQL_TRANSACTION,
-                    "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
-        }
-        if (setting == Setting.TRANSACTION_READ_ONLY
-                && (transaction.hasAccessedData() || transaction.hasSavepoint())
-                && getSettings().getValue(setting).equals("on")
-                && !newSettings.getValue(setting).equals("on")) {
-            throw new SqlException(
-                    SqlState.ACTIVE_SQL_TRANSACTION,
-                    "transaction read-write mode must be set before any query or savepoint");
-        }
-        if (setting == Setting.ROLE) {
-            checkRole(newSettings);
-        }
-        if (setting == Setting.SNAPSHOT && value != null && !value.isEmpty()) {
-            synchronizeCatalog();
-            getCatalogView().requireSnapshot(value);
-        }
-        if (setting == Setting.PRIORITY && value != null) {
-            checkPriority(Priority.fromSqlName(newSettings.getValue(setting)));
-        }
-        transaction.setSettings(newSettings);
-    }
-
-    /** Reports at once what the managers would answer to the session's next ticket. */
-    private void checkPriority(Priority priority) {
-        if (priority == Priority.BATCH) {
-            return;
-        }
-        synchronizeCatalog();
-        SqlError refusal =
-                PriorityRules.findRefusal(transaction.getCatalog(), login.userName(), resolveTeam(), priority);
-        if (refusal != null) {
-            throw new SqlException(refusal);
-        }
-    }
-
-    public void resetSettings() {
-        requestIds.setId("");
-        transaction.setSettings(getSettings().withFixedModes().withStartupValues());
-    }
-
-    private void checkRole(Settings settings) {
+    void checkRole(Settings settings) {
         if (settings.findRole() != null) {
             synchronizeCatalog();
         }
