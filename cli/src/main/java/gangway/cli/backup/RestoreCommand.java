@@ -61,6 +61,13 @@ public final class RestoreCommand implements Callable<Integer> {
     @Nullable
     TableSelection selection;
 
+    /** picocli omits the inherited help options from a command that declares its own {@code --version}. */
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help message and exit.")
+    boolean isHelpRequested;
+
     @Override
     public Integer call() throws IOException {
         try {
