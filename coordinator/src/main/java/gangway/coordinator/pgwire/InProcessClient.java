@@ -6,9 +6,11 @@ import gangway.control.catalog.User;
 import gangway.coordinator.session.SessionStack;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,7 +28,9 @@ public final class InProcessClient implements AutoCloseable {
 
     /** Logs in without a password. The port serves no other connection. */
     public static InProcessClient connect(SessionStack server) throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        // ClientSocket.awaitDelivery needs an accepted socket that has a channel.
+        try (ServerSocket listener = ServerSocketChannel.open().socket()) {
+            listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1);
             Socket clientEnd = new Socket(listener.getInetAddress(), listener.getLocalPort());
             Socket serverEnd = listener.accept();
             while (!serverEnd.getRemoteSocketAddress().equals(clientEnd.getLocalSocketAddress())) {

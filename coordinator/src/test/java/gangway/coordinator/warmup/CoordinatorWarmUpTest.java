@@ -30,6 +30,12 @@ final class CoordinatorWarmUpTest {
                     client.runQuery(sql);
                 }
                 assertThatThrownBy(() -> client.runQuery("TABLE missing")).hasMessageContaining("42P01");
+                // A coordinator that stops during its warm-up terminates this session in the same way.
+                assertThatThrownBy(() -> {
+                            client.runQuery("SELECT pg_terminate_backend(pg_backend_pid())");
+                            client.runQuery("SELECT 1");
+                        })
+                        .hasMessageContaining("57P01");
             }
         }
         assertThat(directory).isEmptyDirectory();
