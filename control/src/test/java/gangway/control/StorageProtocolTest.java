@@ -10,12 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.control.audit.Actor;
-import gangway.control.audit.AuditSchema;
-import gangway.control.audit.StatementDetails;
-import gangway.control.audit.StatementReport;
 import gangway.control.catalog.Assignment;
-import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogChunk;
@@ -83,72 +78,6 @@ final class StorageProtocolTest {
         IntStream.range(0, 3).forEach(this::startWorker);
         coordinator = fixture.startCoordinator("coordinator");
         coordinator.createTeam("a", TeamOptions.NONE);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2048, 0, DISK, true", "512, 0, DISK, false", "2048, 8192, DISK, false", "2048, 0, SEGMENTS, false"})
-    void shortageOfSpaceRefusesOnlyTheTeamThatFillsTheQueryHistory(
-            long historyMebibytes, long tableMebibytes, HistoryExpiry.Resource resource, boolean isRefused) {
-        coordinator.createTeam("b", TeamOptions.NONE);
-        coordinator.createTeam(AuditSchema.TEAM, TeamOptions.NONE);
-        commitChanges(List.of(planTableCreation(1), planTableCreation(2)), List.of());
-        coordinator.commitChange(
-                new CatalogChange.AlterRelationAttributes(1, new AttributeChange.SetOwner(AuditSchema.TEAM)));
-        long writeId = openWrite();
-        commitChanges(
-                List.of(
-                        storeFiles(1, writeId, false, (historyMebibytes << 20) / SHARD_COUNT),
-                        storeFiles(2, writeId, false, (tableMebibytes << 20) / SHARD_COUNT)),
-                List.of(writeId));
-        coordinator.commitChange(reportStatement(describeStatement("a", false, "x".repeat(60_000))));
-        coordinator.commitChange(reportStatement(describeStatement("b", false, "TABLE t")));
-        coordinator.commitChange(new CatalogChange.RemoveAuditRecords(0, 2));
-        var worker = getCatalog().getWorker(0);
-
-        fixture.sendToManager(
-                worker.getAddress(),
-                new ManagerMessage.SpaceShortage(
-                        worker.getName(), worker.identity().bootId(), List.of(resource), false));
-        fixture.advanceTime(200);
-
-        assertThat(findRefusals("a", false))
-                .isEqualTo(isRefused ? List.of(SqlState.DISK_FULL, SqlState.DISK_FULL) : List.of());
-        assertThat(findRefusals("a", true)).isEmpty();
-        assertThat(findRefusals("b", false)).isEmpty();
-        ClusterSnapshot snapshot = fixture.manager.getState().createSnapshot();
-        assertThat(new ClusterStateMachine(snapshot).createSnapshot().tickets().audit())
-                .isEqualTo(snapshot.tickets().audit());
-        fixture.advanceTime(11_000);
-        assertThat(findRefusals("a", false)).isEmpty();
-    }
-
-    private StatementDetails describeStatement(String team, boolean isPrivileged, String sql) {
-        Actor actor = new Actor(team, "ana", 0, isPrivileged, "");
-        return new StatementDetails(coordinator.controller.allocateId(), actor, "", 0, 0, sql, List.of(), List.of());
-    }
-
-    private static CatalogChange reportStatement(StatementDetails details) {
-        return new CatalogChange.ReportStatements(
-                List.of(new StatementReport(details.key(), details, new StatementReport.End(null, null, 1))));
-    }
-
-    /** Returns the errors of a commit and of a ticket. */
-    private List<SqlState> findRefusals(String team, boolean isPrivileged) {
-        List<SqlState> states = new ArrayList<>();
-        coordinator.commitChange(reportStatement(describeStatement(team, isPrivileged, "DROP TABLE t")));
-        if (getLastError() != null) {
-            states.add(getLastError().state());
-        }
-        int endedCount =
-                coordinator.listEffects(CoordinatorEffect.QueryEnded.class).size();
-        coordinator.submitQuery(
-                ControlFixture.createRequest(team, null, false, false)
-                        .withDetails(describeStatement(team, isPrivileged, "TABLE t")),
-                1);
-        coordinator.listEffects(CoordinatorEffect.QueryEnded.class).stream()
-                .skip(endedCount)
-                .forEach(ended -> states.add(ended.error().state()));
-        return states;
     }
 
     @ParameterizedTest

@@ -24,6 +24,16 @@ public final class DiskSpace {
         return System.nanoTime() - shortageEndNanos < 0 || isBelowReserve();
     }
 
+    /** It may block while the disk hangs. */
+    public long getTotalBytes() {
+        return directory.getTotalSpace();
+    }
+
+    /** It may block while the disk hangs. */
+    public long getFreeBytes() {
+        return directory.getUsableSpace();
+    }
+
     void recordWriteFailure() {
         if (isBelowReserve()) {
             shortageEndNanos = System.nanoTime() + SHORTAGE_AFTER_FAILURE.toNanos();
@@ -31,6 +41,6 @@ public final class DiskSpace {
     }
 
     private boolean isBelowReserve() {
-        return directory.getUsableSpace() < Math.min(directory.getTotalSpace() / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
+        return getFreeBytes() < Math.min(getTotalBytes() / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
     }
 }

@@ -16,6 +16,7 @@ import gangway.objectstore.ObjectStores;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.managers.ManagerDirectory;
 import gangway.rpc.query.LinkMonitor;
+import gangway.storage.DiskSpace;
 import gangway.storage.SegmentStore;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.SendWindow;
@@ -64,7 +65,7 @@ public final class WorkerNode implements AutoCloseable {
     private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
-    private final Runnable reportSpaceShortage;
+    private final Runnable reportSpace;
     private final WorkerActivity activity = new WorkerActivity(System::nanoTime);
 
     private WorkerNode(NodeConfig config, WorkerOptions options, CpuScheduler scheduler, Consumer<String> onFatalError)
@@ -154,7 +155,14 @@ public final class WorkerNode implements AutoCloseable {
                 });
         storeInventory = () ->
                 inventory.storeInventory(identity.bootId(), store.listSegments(), queries.getMinUncommittedWriteId());
-        reportSpaceShortage = () -> {
+        reportSpace = () -> {
+            DiskSpace disk = store.getDiskSpace();
+            var report = new ManagerMessage.DiskReport(
+                    config.name(), identity.bootId(), disk.getTotalBytes(), disk.getFreeBytes());
+            // The size of a missing directory is 0.
+            if (report.totalBytes() > 0) {
+                managers.getAddresses().forEach(manager -> endpoint.send(manager, report));
+            }
             var shortages = transfer.getLimit().listShortages();
             if (!shortages.isEmpty()) {
                 managers.getAddresses()
@@ -189,7 +197,7 @@ public final class WorkerNode implements AutoCloseable {
                 () -> node.activity.logTotals(config.name(), node.endpoint::getSentCounts));
         node.positionTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.HEARTBEAT_INTERVAL_MILLIS / 4), node.storePosition);
-        node.positionTimer.schedulePeriodic(Duration.ofSeconds(1), node.reportSpaceShortage);
+        node.positionTimer.schedulePeriodic(Duration.ofSeconds(1), node.reportSpace);
         return node;
     }
 

@@ -110,19 +110,6 @@ final class QueryHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The query history counts toward no storage_limit", withExceptions = AssertionError.class)
-    void historyOfATeamStaysWithinItsStorageLimit() throws SQLException {
-        admin.execute("CREATE TEAM limited WITH (storage_limit = '1MB')");
-        try (SqlClient limited = connect(0, "limited")) {
-            for (int index = 0; index < 40; index++) {
-                limited.assertError("22012", "SELECT 1 / 0 /* %s */".formatted("x".repeat(60_000)));
-            }
-            assertHistory(limited, "no_statement_has_this", "sql");
-            limited.assertRows("SELECT sum(length(sql)) < 1 << 20 FROM gangway.query_history", "t");
-        }
-    }
-
-    @Test
     @ExpectedToFail(
             value = "The analysis of a past read is denied before its tables are noted",
             withExceptions = AssertionError.class)

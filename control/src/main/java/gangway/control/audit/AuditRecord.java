@@ -1,6 +1,10 @@
 package gangway.control.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
 import gangway.control.ticket.Ticket;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the history. {@code teamVersion} is the {@code Team.creationVersion}, which tells apart the teams of one name. */
@@ -37,6 +41,21 @@ public sealed interface AuditRecord {
             return 384
                     + details.estimateBytes()
                     + (end.error() == null ? 0 : end.error().message().length());
+        }
+
+        /** Returns the size of the row without compression, which counts toward its team's limit. */
+        public long estimateStoredBytes() {
+            long byteCount = 128;
+            for (String text : Iterables.concat(
+                    List.of(
+                            details.sql(),
+                            details.applicationName(),
+                            end.error() == null ? "" : end.error().message()),
+                    details.tablesRead(),
+                    details.tablesWritten())) {
+                byteCount += Integer.BYTES + text.getBytes(UTF_8).length;
+            }
+            return byteCount;
         }
     }
 

@@ -53,6 +53,9 @@ public sealed interface CatalogChange {
     /** Removes the records that the commit stores. It fails with SQLSTATE 40001 if another commit has stored them. */
     record RemoveAuditRecords(long firstPosition, int recordCount) implements AuditChange {}
 
+    /** The result of counting the stored statements. Its commit needs a {@link RemoveAuditRecords} to show that none was added since. */
+    record SetAuditCounts(Map<String, Long> bytesByTeam, long rowCount) implements AuditChange {}
+
     /**
      * The user of the transaction exists and may act for {@code team}, unless that is null.
      *

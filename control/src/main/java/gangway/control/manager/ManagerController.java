@@ -168,6 +168,7 @@ public final class ManagerController {
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
             case ManagerMessage.SpaceShortage shortage -> workerMonitor.onSpaceShortage(shortage, timeMillis);
+            case ManagerMessage.DiskReport report -> workerMonitor.onDiskReport(report);
         }
         return drainMessages();
     }

@@ -3,7 +3,6 @@ package gangway.control.manager;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.RepairPlanner;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.Worker;
@@ -14,7 +13,6 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
-import gangway.control.state.AuditSpace;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.LogHistory;
 import java.util.ArrayList;
@@ -32,9 +30,6 @@ final class WorkerMonitor {
     /** The silence after which a worker's replicas are rebuilt elsewhere. It is longer than a restart takes. */
     private static final long REPLACEMENT_TIMEOUT_MILLIS = 60_000;
 
-    private static final long AUDIT_SHORTAGE_INTERVAL_MILLIS = 2_000;
-
-    private long nextAuditShortageAtMillis = Long.MIN_VALUE;
     private final ManagerContext context;
     /** By worker index, on the {@link SilenceClock}. */
     private final List<Long> heardAtMillis = new ArrayList<>();
@@ -49,6 +44,7 @@ final class WorkerMonitor {
     private final RecoveredFiles recoveredFiles;
     private final RetentionMonitor retention;
     private final ExpiryScheduler expiry;
+    private final AuditLimitMonitor auditLimit;
 
     WorkerMonitor(ManagerContext context, Executor backgroundExecutor) {
         this.context = context;
@@ -56,6 +52,7 @@ final class WorkerMonitor {
         recoveredFiles = new RecoveredFiles(context);
         retention = new RetentionMonitor(context);
         expiry = new ExpiryScheduler(context, backgroundExecutor);
+        auditLimit = new AuditLimitMonitor(context);
     }
 
     void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
@@ -109,12 +106,13 @@ final class WorkerMonitor {
         Worker worker = context.state.findWorker(shortage.workerName());
         if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
             expiry.onSpaceShortage(shortage, timeMillis);
-            if (shortage.resources().contains(HistoryExpiry.Resource.DISK)
-                    && timeMillis >= nextAuditShortageAtMillis
-                    && AuditSpace.isHistoryLarge(context.state.getCatalog().usage())) {
-                nextAuditShortageAtMillis = timeMillis + AUDIT_SHORTAGE_INTERVAL_MILLIS;
-                context.proposals.add(new LogRecord.ReportAuditShortage());
-            }
+        }
+    }
+
+    void onDiskReport(ManagerMessage.DiskReport report) {
+        Worker worker = context.state.findWorker(report.workerName());
+        if (worker != null && worker.isBoot(report.bootId())) {
+            auditLimit.onDiskReport(report);
         }
     }
 
@@ -135,6 +133,7 @@ final class WorkerMonitor {
         proposeChanges(repairs.pollRepairs(() -> findFailures(timeMillis), timeMillis));
         proposeChanges(retention.pollReleases(timeMillis));
         proposeChanges(expiry.pollExpiry(timeMillis));
+        auditLimit.pollLimit(timeMillis);
     }
 
     private @Nullable String findRefusal(ManagerMessage.Heartbeat heartbeat, @Nullable Worker registration) {

@@ -14,7 +14,7 @@ public sealed interface LogRecord
                 LogRecord.ChangeCatalog,
                 LogRecord.ReportLostHistory,
                 LogRecord.SetAbsentManagers,
-                LogRecord.ReportAuditShortage {
+                LogRecord.SetAuditLimit {
 
     record RegisterCoordinator(CoordinatorIdentity identity) implements LogRecord {}
 
@@ -32,6 +32,6 @@ public sealed interface LogRecord
     /** Tells later leaders where these managers' logs end. The keys are the managers' ids in their group. */
     record SetAbsentManagers(Map<Integer, AbsentManager> managersByMember) implements LogRecord {}
 
-    /** A worker's disk is nearly full, and the query history is a large part of the stored data. */
-    record ReportAuditShortage() implements LogRecord {}
+    /** The most bytes of query history that a team may have stored. */
+    record SetAuditLimit(long limitBytes) implements LogRecord {}
 }

@@ -21,7 +21,8 @@ public sealed interface ManagerMessage
                 ManagerMessage.LoadReport,
                 ManagerMessage.SpeedReport,
                 ManagerMessage.StorageReport,
-                ManagerMessage.SpaceShortage {
+                ManagerMessage.SpaceShortage,
+                ManagerMessage.DiskReport {
 
     /**
      * Registers a coordinator or renews its lease.
@@ -127,6 +128,9 @@ public sealed interface ManagerMessage
      */
     record SpaceShortage(String workerName, long bootId, List<HistoryExpiry.Resource> resources, boolean isUrgent)
             implements ManagerMessage {}
+
+    /** A worker sends it every second. It describes the disk of its segments. */
+    record DiskReport(String workerName, long bootId, long totalBytes, long freeBytes) implements ManagerMessage {}
 
     /**
      * A worker's measurement of its machine. The segments are those of the host's TCP connections in about the last second.

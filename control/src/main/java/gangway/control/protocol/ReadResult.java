@@ -60,6 +60,10 @@ public sealed interface ReadResult {
 
     record TeamStatus(Team team, int queuedCount, int runningCount) {}
 
+    /** The size of a team's query history in the outbox and in its table. {@code limitBytes} bounds the latter, unless it is null. */
+    record AuditUsage(
+            long pendingBytes, long storedBytes, @Nullable Long limitBytes) {}
+
     /**
      * What monitoring shows of a team.
      *
@@ -74,9 +78,11 @@ public sealed interface ReadResult {
             long headSubmittedAtMillis,
             long longestWaitMillis,
             TeamUsage usage,
-            @Nullable Long emptyQueueMillis) {
+            @Nullable Long emptyQueueMillis,
+            AuditUsage queryHistory) {
         public TeamActivity withEmptyQueueMillis(@Nullable Long millis) {
-            return new TeamActivity(status, reservedThreads, headSubmittedAtMillis, longestWaitMillis, usage, millis);
+            return new TeamActivity(
+                    status, reservedThreads, headSubmittedAtMillis, longestWaitMillis, usage, millis, queryHistory);
         }
 
         public String getName() {
@@ -93,8 +99,17 @@ public sealed interface ReadResult {
      */
     record UncheckedWorkers(List<String> names, List<Integer> verifiedWorkerIndexes) implements ReadResult {}
 
-    /** The range of positions and the size of the history's outbox and, if the reader {@code isWriter}, its oldest records. */
+    /**
+     * The range of positions and the size of the history's outbox and, if the reader {@code isWriter}, its oldest records.
+     *
+     * @param countedRowCount the number of stored statements that the teams' sizes describe
+     */
     record AuditRecords(
-            long firstPosition, long endPosition, long byteCount, List<AuditRecord> records, boolean isWriter)
+            long firstPosition,
+            long endPosition,
+            long byteCount,
+            List<AuditRecord> records,
+            boolean isWriter,
+            long countedRowCount)
             implements ReadResult {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.Actor;
 import gangway.control.audit.AuditRecord;
 import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.CatalogChange;
@@ -32,6 +33,9 @@ public final class AuditOutbox {
     static final long GUARANTEED_TEAM_BYTES = 512 << 10;
     static final long PAGE_BYTES = 8 << 20;
 
+    /** Administrators have a limit of their own, so that no team can exclude them from a repair. No team name has this character. */
+    private static final String ADMINISTRATORS = "\0";
+
     /** The replicated fields. */
     public record Snapshot(long firstPosition, List<AuditRecord> records) {}
 
@@ -51,13 +55,13 @@ public final class AuditOutbox {
 
     void addRecord(AuditRecord auditRecord) {
         records.add(auditRecord);
-        addBytes(auditRecord.getActor().team(), auditRecord.estimateBytes());
+        addBytes(auditRecord.getActor(), auditRecord.estimateBytes());
     }
 
-    /** Counts {@code byteCount}, which may be negative, toward the limit of {@code team}. */
-    void addBytes(String team, long byteCount) {
+    /** Counts {@code byteCount}, which may be negative, toward the limit of {@code actor}. */
+    void addBytes(Actor actor, long byteCount) {
         totalBytes += byteCount;
-        bytesByTeam.compute(team, (_, previous) -> {
+        bytesByTeam.compute(getAccount(actor), (_, previous) -> {
             long previousBytes = requireNonNullElse(previous, 0L);
             long sum = previousBytes + byteCount;
             sharedBytes += Math.min(sum, MAX_OVERFLOW_BYTES) - Math.min(previousBytes, MAX_OVERFLOW_BYTES);
@@ -65,25 +69,36 @@ public final class AuditOutbox {
         });
     }
 
-    /** Returns whether the new work of {@code team} must be refused. */
-    boolean isFull(String team) {
-        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit();
+    long getByteCount(String team) {
+        return bytesByTeam.getOrDefault(team, 0L);
+    }
+
+    /** Returns whether the new work of {@code actor} must be refused. */
+    boolean isFull(Actor actor) {
+        return getByteCount(getAccount(actor)) > getLimit(actor);
     }
 
     /** Returns whether even a record that cannot be refused, such as that of a failed statement, has no room. */
-    boolean isOverflowing(String team) {
-        return bytesByTeam.getOrDefault(team, 0L) > getTeamLimit() * 3 / 2;
+    boolean isOverflowing(Actor actor) {
+        return getByteCount(getAccount(actor)) > getLimit(actor) * 3 / 2;
     }
 
-    private long getTeamLimit() {
-        return Math.clamp((MAX_SHARED_BYTES - sharedBytes) / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES);
+    private static String getAccount(Actor actor) {
+        return actor.isPrivileged() ? ADMINISTRATORS : actor.team();
     }
 
-    SqlError createFullError(String team) {
+    private long getLimit(Actor actor) {
+        return actor.isPrivileged()
+                ? MAX_TEAM_BYTES
+                : Math.clamp((MAX_SHARED_BYTES - sharedBytes) / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES);
+    }
+
+    SqlError createFullError(Actor actor) {
+        String subject = actor.isPrivileged() ? "administrators have" : "team \"%s\" has".formatted(actor.team());
         return new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,
-                        "team \"%s\" has %s bytes of query history that are not yet stored, but the limit is %s"
-                                .formatted(team, bytesByTeam.getOrDefault(team, 0L), getTeamLimit()))
+                        "%s %s bytes of query history that are not yet stored, but the limit is %s"
+                                .formatted(subject, getByteCount(getAccount(actor)), getLimit(actor)))
                 .withHint("Retry later. An administrator finds the cause in the tickets of team %s."
                         .formatted(AuditSchema.TEAM));
     }
@@ -93,7 +108,7 @@ public final class AuditOutbox {
     }
 
     /** Returns the oldest records if {@code includesRecords}, and otherwise only the positions. */
-    ReadResult.AuditRecords readPage(boolean includesRecords) {
+    ReadResult.AuditRecords readPage(boolean includesRecords, long countedRowCount) {
         List<AuditRecord> page = new ArrayList<>();
         long byteCount = 0;
         for (Iterator<AuditRecord> iterator = records.iterator();
@@ -101,7 +116,8 @@ public final class AuditOutbox {
             page.add(iterator.next());
             byteCount += page.getLast().estimateBytes();
         }
-        return new ReadResult.AuditRecords(firstPosition, getEndPosition(), totalBytes, page, includesRecords);
+        return new ReadResult.AuditRecords(
+                firstPosition, getEndPosition(), totalBytes, page, includesRecords, countedRowCount);
     }
 
     /** Throws 40001 unless {@code removal} names the oldest records. */
@@ -118,7 +134,7 @@ public final class AuditOutbox {
         List<AuditRecord> removedRecords = new ArrayList<>();
         for (int index = 0; index < recordCount; index++) {
             AuditRecord removed = records.remove();
-            addBytes(removed.getActor().team(), -removed.estimateBytes());
+            addBytes(removed.getActor(), -removed.estimateBytes());
             removedRecords.add(removed);
         }
         firstPosition += recordCount;

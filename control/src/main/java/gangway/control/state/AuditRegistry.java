@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditRegistry {
     private static final StatementReport.End END_OF_TICKET = new StatementReport.End(null, null, 1);
+    private static final long STATEMENT_IDS_PER_MILLISECOND = 1000;
 
     /**
      * The replicated fields.
@@ -43,8 +44,8 @@ public final class AuditRegistry {
             AuditOutbox.Snapshot outbox,
             Map<String, Long> omittedCountsByTeam,
             AuditSpace.Snapshot space) {
-        public static final Snapshot EMPTY = new Snapshot(
-                0, List.of(), new AuditOutbox.Snapshot(0, List.of()), Map.of(), new AuditSpace.Snapshot(Map.of(), 0));
+        public static final Snapshot EMPTY =
+                new Snapshot(0, List.of(), new AuditOutbox.Snapshot(0, List.of()), Map.of(), AuditSpace.Snapshot.EMPTY);
     }
 
     final AuditOutbox outbox;
@@ -55,14 +56,13 @@ public final class AuditRegistry {
     private final Map<String, Long> omittedCountsByTeam;
     private long lastStatementId;
 
-    /** {@code savedState} is null in a snapshot of release 0.5.0 or earlier. */
     AuditRegistry(ApplyContext context, CoordinatorRegistry coordinators, Snapshot snapshot) {
         this.context = context;
         this.coordinators = coordinators;
         lastStatementId = snapshot.lastStatementId();
         omittedCountsByTeam = new TreeMap<>(snapshot.omittedCountsByTeam());
         outbox = new AuditOutbox(snapshot.outbox());
-        space = new AuditSpace(context, snapshot.space());
+        space = new AuditSpace(snapshot.space());
         snapshot.statements().forEach(saved -> addStatement(new OpenStatement(saved)));
     }
 
@@ -74,9 +74,9 @@ public final class AuditRegistry {
             return null;
         }
         if (space.isRefused(details.actor())) {
-            return AuditSpace.createRefusal(request.team());
+            return space.createRefusal(request.team());
         }
-        return outbox.isFull(request.team()) ? outbox.createFullError(request.team()) : null;
+        return outbox.isFull(details.actor()) ? outbox.createFullError(details.actor()) : null;
     }
 
     void onTicketCreated(CoordinatorRecord coordinator, QueryRequest request, Catalog catalog) {
@@ -123,7 +123,7 @@ public final class AuditRegistry {
             if (details == null) {
                 return;
             }
-            if (outbox.isOverflowing(details.actor().team()) || space.isRefused(details.actor())) {
+            if (outbox.isOverflowing(details.actor()) || space.isRefused(details.actor())) {
                 if (report.end() != null) {
                     omittedCountsByTeam.merge(details.actor().team(), 1L, Long::sum);
                 }
@@ -141,7 +141,7 @@ public final class AuditRegistry {
     void addLogins(CoordinatorRecord coordinator, List<Login> logins, Catalog catalog) {
         for (Login login : logins) {
             String team = login.actor().team();
-            if (outbox.isOverflowing(team)) {
+            if (outbox.isOverflowing(login.actor())) {
                 omittedCountsByTeam.merge(team, login.attemptCount(), Long::sum);
             } else {
                 outbox.addRecord(new AuditRecord.LoginRecord(
@@ -157,16 +157,17 @@ public final class AuditRegistry {
         for (CatalogChange.AuditChange change : changes) {
             switch (change) {
                 case CatalogChange.RemoveAuditRecords removal -> outbox.checkRemoval(removal);
+                case CatalogChange.SetAuditCounts _ -> {}
                 case CatalogChange.ReportStatements(List<StatementReport> reports) -> {
                     for (StatementReport report : reports) {
                         Actor actor = report.details() == null
                                 ? null
                                 : report.details().actor();
                         if (actor != null && space.isRefused(actor) && !statementsByKey.containsKey(report.key())) {
-                            throw new SqlException(AuditSpace.createRefusal(actor.team()));
+                            throw new SqlException(space.createRefusal(actor.team()));
                         }
-                        if (actor != null && !actor.isPrivileged() && outbox.isOverflowing(actor.team())) {
-                            throw new SqlException(outbox.createFullError(actor.team()));
+                        if (actor != null && !actor.isPrivileged() && outbox.isOverflowing(actor)) {
+                            throw new SqlException(outbox.createFullError(actor));
                         }
                     }
                 }
@@ -182,6 +183,7 @@ public final class AuditRegistry {
                     space.addStoredRecords(outbox.removeRecords(removal.recordCount()));
                     recordOmissions(coordinator, catalog);
                 }
+                case CatalogChange.SetAuditCounts counts -> space.replaceCounts(counts);
                 case CatalogChange.ReportStatements(List<StatementReport> reports) ->
                     reports.forEach(report -> applyReport(coordinator, report, catalog));
             }
@@ -201,7 +203,7 @@ public final class AuditRegistry {
                     List.of(),
                     List.of());
             OpenStatement statement =
-                    new OpenStatement(++lastStatementId, details, getTeamVersion(catalog, team), coordinator);
+                    new OpenStatement(allocateStatementId(), details, getTeamVersion(catalog, team), coordinator);
             statement.end = new StatementReport.End(
                     new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the query history had no room for the team's rows"),
                     null,
@@ -237,9 +239,11 @@ public final class AuditRegistry {
     /** The writer of the history is the oldest coordinator that is not draining. Another one gets records only on demand. */
     ReadResult.AuditRecords readRecords(ReadRequest.ListAuditRecords request) {
         List<CoordinatorRecord> candidates = coordinators.listAdopters();
-        return outbox.readPage(request.takesOver()
-                || (!candidates.isEmpty()
-                        && candidates.getFirst().getIdentity().name().equals(request.coordinatorName())));
+        return outbox.readPage(
+                request.takesOver()
+                        || (!candidates.isEmpty()
+                                && candidates.getFirst().getIdentity().name().equals(request.coordinatorName())),
+                space.getRowCount());
     }
 
     Snapshot createSnapshot() {
@@ -253,6 +257,20 @@ public final class AuditRegistry {
                 space.createSnapshot());
     }
 
+    /** Ids follow the clock, so that the rows of a restored history keep theirs in another cluster. */
+    private long allocateStatementId() {
+        lastStatementId = Math.max(lastStatementId + 1, context.wallTimeMillis * STATEMENT_IDS_PER_MILLISECOND);
+        return lastStatementId;
+    }
+
+    ReadResult.AuditUsage getUsage(String team) {
+        long limitBytes = space.getLimitBytes();
+        return new ReadResult.AuditUsage(
+                outbox.getByteCount(team),
+                space.getByteCount(team),
+                limitBytes == AuditSpace.NO_LIMIT ? null : limitBytes);
+    }
+
     private @Nullable OpenStatement findStatement(QueryRequest request) {
         return request.details() == null
                 ? null
@@ -263,7 +281,7 @@ public final class AuditRegistry {
         OpenStatement statement = statementsByKey.get(details.key());
         if (statement == null) {
             statement = new OpenStatement(
-                    ++lastStatementId,
+                    allocateStatementId(),
                     details,
                     getTeamVersion(catalog, details.actor().team()),
                     coordinator);
@@ -275,11 +293,11 @@ public final class AuditRegistry {
 
     private void addStatement(OpenStatement statement) {
         statementsByKey.put(statement.details.key(), statement);
-        outbox.addBytes(statement.details.actor().team(), statement.countHeldBytes());
+        outbox.addBytes(statement.details.actor(), statement.countHeldBytes());
     }
 
     private void updateStatement(OpenStatement statement, Consumer<OpenStatement> update) {
-        outbox.addBytes(statement.details.actor().team(), -statement.countHeldBytes());
+        outbox.addBytes(statement.details.actor(), -statement.countHeldBytes());
         update.accept(statement);
         if (statement.liveTicketCount == 0 && (statement.end != null || statement.isOrphaned)) {
             outbox.addRecord(statement.createRecord(context.wallTimeMillis));
@@ -288,7 +306,7 @@ public final class AuditRegistry {
                 statementsByKey.remove(statement.details.key());
             }
         }
-        outbox.addBytes(statement.details.actor().team(), statement.countHeldBytes());
+        outbox.addBytes(statement.details.actor(), statement.countHeldBytes());
     }
 
     private static long getTeamVersion(Catalog catalog, String name) {

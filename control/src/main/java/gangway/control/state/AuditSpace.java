@@ -5,87 +5,86 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.audit.Actor;
 import gangway.control.audit.AuditRecord;
-import gangway.control.audit.AuditSchema;
-import gangway.control.catalog.StorageUsage;
+import gangway.control.catalog.CatalogChange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Keeps one team's query history from filling the workers' disks. While they are short of space, the teams that have added most of it are
- * refused. Deleting their rows instead would let a team erase its history with a flood.
+ * Counts each team's stored query history, and refuses the teams that exceed the limit. Deleting their rows instead would let a team
+ * erase its history with a flood. See journal/query-history-limit.md.
  */
 public final class AuditSpace {
-    /** A smaller history, or one below this fraction of all tables, is not the cause of a shortage. */
-    private static final long MIN_STORED_BYTES = 1L << 30;
+    /** The limit until the leader knows the disks that store the history. */
+    public static final long NO_LIMIT = Long.MAX_VALUE;
 
-    private static final int STORED_SHARE_DIVISOR = 4;
-
-    /** All counts are halved when their sum exceeds this, so that they describe the latest rows. */
-    private static final long WINDOW_BYTES = 4L << 30;
-
-    private static final int TEAM_SHARE_DIVISOR = 4;
-
-    /** Workers repeat their reports while a shortage lasts. */
-    private static final long SHORTAGE_DURATION_MILLIS = 10_000;
-
-    /** The replicated fields. {@code shortageEndMillis} is a cluster time. */
-    public record Snapshot(Map<String, Long> recentBytesByTeam, long shortageEndMillis) {}
-
-    private final ApplyContext context;
-    private final Map<String, Long> recentBytesByTeam;
-    private long shortageEndMillis;
-
-    AuditSpace(ApplyContext context, Snapshot snapshot) {
-        this.context = context;
-        recentBytesByTeam = new TreeMap<>(snapshot.recentBytesByTeam());
-        shortageEndMillis = snapshot.shortageEndMillis();
+    /**
+     * The replicated fields.
+     *
+     * @param rowCount the number of rows that {@code bytesByTeam} describes, including those of administrators
+     */
+    public record Snapshot(Map<String, Long> bytesByTeam, long rowCount, long limitBytes) {
+        static final Snapshot EMPTY = new Snapshot(Map.of(), 0, NO_LIMIT);
     }
 
-    /** Returns whether the history is large enough to be a cause of a shortage of space. */
-    public static boolean isHistoryLarge(StorageUsage usage) {
-        return usage.getByteCount(AuditSchema.TEAM)
-                >= Math.max(MIN_STORED_BYTES, sumBytes(usage.bytesByOwner()) / STORED_SHARE_DIVISOR);
+    private final Map<String, Long> bytesByTeam;
+    private long rowCount;
+    private long limitBytes;
+
+    AuditSpace(Snapshot snapshot) {
+        bytesByTeam = new TreeMap<>(snapshot.bytesByTeam());
+        rowCount = snapshot.rowCount();
+        limitBytes = snapshot.limitBytes();
     }
 
-    void recordShortage() {
-        shortageEndMillis = context.clusterTimeMillis + SHORTAGE_DURATION_MILLIS;
+    long getByteCount(String team) {
+        return bytesByTeam.getOrDefault(team, 0L);
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
+    void setLimitBytes(long newLimitBytes) {
+        limitBytes = newLimitBytes;
     }
 
     void addStoredRecords(List<AuditRecord> records) {
         for (AuditRecord.StatementRecord statement : Iterables.filter(records, AuditRecord.StatementRecord.class)) {
-            SqlError error = statement.end().error();
-            long byteCount = statement.details().estimateBytes()
-                    + (error == null ? 0 : error.message().length());
-            recentBytesByTeam.merge(statement.getActor().team(), byteCount, Long::sum);
+            if (!statement.isReplacement()) {
+                rowCount++;
+                if (!statement.getActor().isPrivileged()) {
+                    bytesByTeam.merge(statement.getActor().team(), statement.estimateStoredBytes(), Long::sum);
+                }
+            }
         }
-        if (sumBytes(recentBytesByTeam) > WINDOW_BYTES) {
-            recentBytesByTeam.replaceAll((_, byteCount) -> byteCount / 2);
-            recentBytesByTeam.values().removeIf(byteCount -> byteCount == 0);
-        }
+    }
+
+    void replaceCounts(CatalogChange.SetAuditCounts counts) {
+        bytesByTeam.clear();
+        bytesByTeam.putAll(counts.bytesByTeam());
+        rowCount = counts.rowCount();
     }
 
     /** An administrator is never refused, because its statement may be the repair. */
     boolean isRefused(Actor actor) {
-        return context.clusterTimeMillis < shortageEndMillis
-                && !actor.isPrivileged()
-                && recentBytesByTeam.getOrDefault(actor.team(), 0L) > sumBytes(recentBytesByTeam) / TEAM_SHARE_DIVISOR;
+        return !actor.isPrivileged() && getByteCount(actor.team()) > limitBytes;
     }
 
-    static SqlError createRefusal(String team) {
+    SqlError createRefusal(String team) {
         return new SqlError(
                         SqlState.DISK_FULL,
-                        "a worker's disk is nearly full, and team \"%s\" has added more than a quarter of the latest query history"
-                                .formatted(team))
+                        "team \"%s\" has %s bytes of query history, but the workers' disks allow a team %s bytes"
+                                .formatted(team, getByteCount(team), limitBytes))
                 .withHint(
-                        "An administrator can free disk space, or delete rows of gangway.stored_statements and vacuum it.");
+                        "An administrator can delete the team's rows of gangway.stored_statements, or add disk space.");
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(new TreeMap<>(recentBytesByTeam), shortageEndMillis);
-    }
-
-    private static long sumBytes(Map<String, Long> bytesByTeam) {
-        return bytesByTeam.values().stream().mapToLong(Long::longValue).sum();
+        return new Snapshot(new TreeMap<>(bytesByTeam), rowCount, limitBytes);
     }
 }

@@ -246,6 +246,10 @@ public final class ClusterStateMachine {
         return catalogs.getCatalog();
     }
 
+    public long getAuditLimitBytes() {
+        return tickets.audit.space.getLimitBytes();
+    }
+
     public LogHistory getHistory() {
         return history;
     }
@@ -360,7 +364,7 @@ public final class ClusterStateMachine {
             }
             case LogRecord.ReportLostHistory report -> history.checkReport(report);
             case LogRecord.SetAbsentManagers change -> absentManagers = change.managersByMember();
-            case LogRecord.ReportAuditShortage() -> tickets.audit.space.recordShortage();
+            case LogRecord.SetAuditLimit(long limitBytes) -> tickets.audit.space.setLimitBytes(limitBytes);
             case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
             case LogRecord.ChangeCatalog(List<CatalogChange> changes) -> catalogs.applyChanges(changes);
         }

@@ -128,7 +128,8 @@ record StateReader(
                 oldest == null ? 0 : tickets.getTicket(oldest).submittedAtMillis,
                 oldest == null ? 0 : tickets.computeWaitMillis(tickets.getTicket(oldest)),
                 tickets.usage.getUsage(team),
-                null);
+                null,
+                tickets.audit.getUsage(team));
     }
 
     private ReadResult listLatestBoots() {

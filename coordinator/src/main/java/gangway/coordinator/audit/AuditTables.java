@@ -100,15 +100,15 @@ public final class AuditTables {
     private static String listPublicColumns(VirtualTable<?> table) {
         return table.getColumns().stream()
                 .map(VirtualTable.Column::name)
-                .filter(name ->
-                        !Set.of("team_key", "user_key", "error_message", "day").contains(name))
+                .filter(name -> !Set.of("team_key", "user_key", "error_message", "day", "byte_count")
+                        .contains(name))
                 .collect(Collectors.joining(", "));
     }
 
     private static VirtualTable<AuditRecord.StatementRecord> defineStatements() {
         VirtualTable<AuditRecord.StatementRecord> table = addActor(
                         new VirtualTable<AuditRecord.StatementRecord>(
-                                        AuditSchema.NAME, "stored_statements", _ -> List.of())
+                                        AuditSchema.NAME, AuditSchema.STATEMENTS.name(), _ -> List.of())
                                 .withColumn("statement_id", DataType.BIGINT, AuditRecord.StatementRecord::statementId)
                                 .withColumn(
                                         "submitted_at", DataType.TIMESTAMPTZ, row -> 1000 * getSubmissionMillis(row)),
@@ -145,6 +145,7 @@ public final class AuditTables {
                 .withColumn("cpu_ms", DataType.BIGINT, AuditRecord.StatementRecord::cpuMillis)
                 .withColumn("reserved_thread_ms", DataType.BIGINT, AuditRecord.StatementRecord::reservedThreadMillis)
                 .withColumn("coordinator", DataType.TEXT, AuditRecord.StatementRecord::coordinator)
+                .withColumn("byte_count", DataType.BIGINT, AuditRecord.StatementRecord::estimateStoredBytes)
                 .withColumn("day", DataType.DATE, row -> TimeUnit.MILLISECONDS.toDays(getSubmissionMillis(row)))
                 .withColumn(
                         "user_key",
@@ -165,7 +166,8 @@ public final class AuditTables {
 
     private static VirtualTable<AuditRecord.LoginRecord> defineLogins() {
         return addActor(
-                        new VirtualTable<AuditRecord.LoginRecord>(AuditSchema.NAME, "stored_logins", _ -> List.of())
+                        new VirtualTable<AuditRecord.LoginRecord>(
+                                        AuditSchema.NAME, AuditSchema.LOGINS.name(), _ -> List.of())
                                 .withColumn(
                                         "logged_at",
                                         DataType.TIMESTAMPTZ,

@@ -17,6 +17,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
@@ -35,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -59,11 +61,19 @@ public final class AuditWriter {
     private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofMinutes(30);
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
 
+    /** Counting delays the writes, so it starts again only after this multiple of its duration. */
+    private static final int COUNT_INTERVAL_FACTOR = 10;
+
+    private static final String COUNT_SQL = """
+            SELECT team, sum(byte_count)::bigint FROM gangway.stored_statements
+            WHERE team_key IS NOT NULL AND team IS NOT NULL AND byte_count IS NOT NULL GROUP BY team""";
+
     private final CoordinatorServices services;
     private final SessionDirectory directory;
     private final ControlPlane controlPlane;
     private final Duration retention;
     private final Stopwatch sinceExpiry = Stopwatch.createStarted();
+    private long nextCountAtNanos = System.nanoTime();
     private long lastFirstPosition = -1;
     private int stalledPollCount;
     private boolean isWriter;
@@ -134,6 +144,37 @@ public final class AuditWriter {
             sinceExpiry.reset().start();
             deleteExpiredRows();
         }
+        if (page.isWriter() && System.nanoTime() - nextCountAtNanos >= 0) {
+            long startNanos = System.nanoTime();
+            try {
+                countRowsIfChanged();
+            } finally {
+                nextCountAtNanos = startNanos + COUNT_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
+            }
+        }
+    }
+
+    /** The managers add up the rows that they hand out. Expiry, an administrator's changes and a restore need a count of the table. */
+    private void countRowsIfChanged() {
+        ReadResult.AuditRecords positions = Blocking.awaitFuture(readPositions(controlPlane));
+        Table table = AuditSchema.findStatements(Blocking.awaitFuture(controlPlane.synchronizeCatalog()));
+        long tableRowCount = table == null ? 0 : table.writes().getRowCount();
+        if (tableRowCount == positions.countedRowCount()) {
+            return;
+        }
+        Map<String, Long> bytesByTeam = new TreeMap<>();
+        if (tableRowCount > 0) {
+            try (InternalSession session = openSession(services, directory)) {
+                session.queryRows(COUNT_SQL)
+                        .forEach(row -> bytesByTeam.put(
+                                (String) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1))));
+            }
+        }
+        Blocking.awaitFuture(controlPlane.commitTransaction(
+                List.of(
+                        new CatalogChange.RemoveAuditRecords(positions.firstPosition(), 0),
+                        new CatalogChange.SetAuditCounts(bytesByTeam, tableRowCount)),
+                List.of()));
     }
 
     private void storePage(ReadResult.AuditRecords page) {

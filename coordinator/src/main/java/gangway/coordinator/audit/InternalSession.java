@@ -22,6 +22,7 @@ import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SqlParser;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A session in which the coordinator runs its own SQL, under tickets like any other. The history does not record it. Confined to one thread. */
 final class InternalSession implements AutoCloseable {
@@ -63,6 +64,11 @@ final class InternalSession implements AutoCloseable {
     long runWrite(String sql) {
         state.startStatement(sql);
         return queries.runWrite(queries.analyzeQuery(sql, List.of()), List.of());
+    }
+
+    List<List<@Nullable Object>> queryRows(String sql) {
+        state.startStatement(sql);
+        return queries.queryRows(sql);
     }
 
     void runSchemaStatement(String sql) {

@@ -147,6 +147,21 @@ public final class PrometheusScrape {
                 tags,
                 activity.longestWaitMillis() / MILLIS_PER_SECOND);
 
+        ReadResult.AuditUsage history = activity.queryHistory();
+        addGauge("team.query.history.bytes", "Stored query history", tags, history.storedBytes());
+        addGauge(
+                "team.query.history.pending.bytes",
+                "Query history that is not yet stored",
+                tags,
+                history.pendingBytes());
+        if (history.limitBytes() != null) {
+            addGauge(
+                    "team.query.history.limit.bytes",
+                    "The limit of the stored query history",
+                    tags,
+                    history.limitBytes());
+        }
+
         TeamUsage usage = activity.usage();
         Map.of("succeeded", usage.succeededCount(), "failed", usage.failedCount(), "cancelled", usage.cancelledCount())
                 .forEach((state, count) ->

@@ -214,7 +214,19 @@ public final class SystemTables {
                 .withColumn(
                         "reserved_thread_ms",
                         DataType.BIGINT,
-                        row -> row.usage().reservedThreadMillis());
+                        row -> row.usage().reservedThreadMillis())
+                .withColumn(
+                        "query_history_bytes",
+                        DataType.BIGINT,
+                        row -> row.queryHistory().storedBytes())
+                .withColumn(
+                        "query_history_limit_bytes",
+                        DataType.BIGINT,
+                        row -> row.queryHistory().limitBytes())
+                .withColumn(
+                        "query_history_pending_bytes",
+                        DataType.BIGINT,
+                        row -> row.queryHistory().pendingBytes());
     }
 
     private VirtualTable<NodeStatus> createNodes() {

@@ -56,6 +56,7 @@ class QueueHistoryTest {
                 queuedCount == 0 ? 0 : 11_000,
                 queuedCount == 0 ? 0 : 1_000,
                 new TeamUsage(succeededCount, 0, 0, 10 * succeededCount, List.of(succeededCount), 0, 0),
-                null);
+                null,
+                new ReadResult.AuditUsage(0, 0, null));
     }
 }
