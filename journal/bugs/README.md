@@ -501,3 +501,4 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [No team could create a view of its query history](view-of-the-query-history.md)
 - [Two open transactions made a third team's lookups fail](open-transactions-fill-the-history-outbox.md)
 - [An expired user could still commit and fetch](commit-of-an-expired-user.md)
+- [Small writes to a table with a key failed on a large cluster](keyed-write-on-a-remote-writer.md)

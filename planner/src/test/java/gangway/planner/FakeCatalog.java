@@ -136,8 +136,12 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     /** Replaces the table's layout by one with the same shard count. */
     void setDistribution(String tableName, Distribution distribution) {
         TableDefinition old = getTable(tableName);
-        StoredTable stored = getStoredTable(old.id());
-        TableDefinition table = new TableDefinition(old.id(), old.name(), old.columns(), distribution);
+        replaceTable(new TableDefinition(old.id(), old.name(), old.columns(), distribution));
+    }
+
+    /** Replaces the definition that has the id of {@code table}, and keeps its shards. */
+    void replaceTable(TableDefinition table) {
+        StoredTable stored = getStoredTable(table.id());
         tables.set(
                 tables.indexOf(stored),
                 new StoredTable(

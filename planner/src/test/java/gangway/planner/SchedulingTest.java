@@ -16,6 +16,7 @@ import gangway.plan.Stage;
 import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.planner.scheduling.PlanResizer;
@@ -538,16 +539,36 @@ class SchedulingTest {
     void givesFewRowsOfManyShardsToFewWriters() {
         FakeCatalog catalog = FakeCatalog.createFreight(400);
         TableDefinition table = catalog.getTable("charges");
-        Batch rows = Batch.fromRows(
-                table.getColumnTypes(),
-                LongStream.range(0, 1000)
-                        .mapToObj(id -> List.<Object>of(id, new BigDecimal("1.00")))
-                        .toList());
+        Batch rows = createCharges(table, 1000);
 
         DistributedPlan plan = Planner.planInsert(table, List.of(rows), new ExecutionTarget(catalog, 48));
 
         assertThat(plan.stages()).hasSize(2);
         assertThat(plan.vector().getWorkerCount()).isEqualTo(20);
+    }
+
+    @Test
+    void looksUpKeysOnlyOnReplicasOfTheirShards() {
+        FakeCatalog catalog = FakeCatalog.createFreight(400);
+        TableConstraint key = new TableConstraint.Key("key", List.of(0), TableConstraint.KeyKind.PRIMARY_KEY, true);
+        TableDefinition table = catalog.getTable("charges").withConstraints(List.of(key), List.of());
+        catalog.replaceTable(table);
+        Batch rows = createCharges(table, 1000);
+        ExecutionTarget target = new ExecutionTarget(catalog, 48);
+
+        DistributedPlan insertion = Planner.planInsert(table, List.of(rows), target);
+        DistributedPlan change = Planner.planChanges(table, List.of(), table.getColumnTypes(), rows, target);
+
+        assertThat(insertion.isValid(catalog)).isTrue();
+        assertThat(change.isValid(catalog)).isTrue();
+    }
+
+    private static Batch createCharges(TableDefinition table, int rowCount) {
+        return Batch.fromRows(
+                table.getColumnTypes(),
+                LongStream.range(0, rowCount)
+                        .mapToObj(id -> List.<Object>of(id, new BigDecimal("1.00")))
+                        .toList());
     }
 
     @Test

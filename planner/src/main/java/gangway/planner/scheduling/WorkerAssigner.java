@@ -229,7 +229,10 @@ final class WorkerAssigner {
             leveler.movePartitions(
                     workerByPartition, candidatesByPartition, stage.divideWork(partitions, layout), usedWorkers, loads);
         }
-        if (isSmall && stage.root instanceof TableWrite write && stage.producers.getFirst().isSerial) {
+        if (isSmall
+                && stage.root instanceof TableWrite write
+                && !write.readsTable()
+                && stage.producers.getFirst().isSerial) {
             combineWriters(write.table(), workerByPartition);
         }
         BitSet workers = toBitSet(workerByPartition);
@@ -247,7 +250,7 @@ final class WorkerAssigner {
 
     /**
      * Gives each range of consecutive shards one writer, if that saves many writers for a client's few rows. A writer need not
-     * hold its shards. It is always the same worker, which therefore has its connections already.
+     * hold its shards, so the write must look up no keys. It is always the same worker, which therefore has its connections already.
      */
     private void combineWriters(TableDefinition table, int[] workerByShard) {
         int rangeSize = IntMath.sqrt(workerByShard.length, RoundingMode.CEILING);
