@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -109,6 +111,19 @@ public final class ObjectStore {
                 target.write(chunk, offset + chunk.position());
             }
         });
+    }
+
+    /**
+     * Reads {@code object}, and returns whether it has the bytes that {@code readExpected} returns for each offset and length.
+     */
+    public boolean hasContent(StoredObject object, BiFunction<Long, Integer, byte[]> readExpected) {
+        AtomicBoolean isEqual = new AtomicBoolean(true);
+        readRange(object, 0, object.byteCount(), (offset, chunk) -> {
+            if (!chunk.equals(ByteBuffer.wrap(readExpected.apply(offset, chunk.remaining())))) {
+                isEqual.set(false);
+            }
+        });
+        return isEqual.get();
     }
 
     private void readRange(StoredObject object, long startOffset, long endOffset, RangeWriter writer) {

@@ -18,8 +18,9 @@ public final class SegmentFiles implements AutoCloseable {
         this.getPath = getPath;
     }
 
-    /** Throws {@link UnreadableSegmentException} unless {@code path} holds the whole, undamaged segment {@code id}. */
-    public static void verifyFile(SegmentId id, Path path) {
+    /** Throws {@link UnreadableSegmentException} unless {@code path} holds the whole, undamaged segment {@code id} with {@code fingerprint}. */
+    public static void verifyFile(SegmentId id, long fingerprint, Path path) {
+        SegmentFooter.requireFingerprint(SegmentFile.openFile(id, path, new Semaphore(0)), fingerprint);
         SegmentStore.verifyContents(SegmentFile.openFile(id, path, new Semaphore(MAX_MAPPING_COUNT)));
     }
 

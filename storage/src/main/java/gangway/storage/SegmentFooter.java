@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import com.google.common.hash.Hashing;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -39,13 +40,34 @@ record SegmentFooter(
     private record Trailer(Extent footer, int formatVersion) {}
 
     static SegmentFooter readFrom(SegmentFile file) {
-        byte[] trailer = file.readUnverified(file.getByteCount() - TRAILER_BYTES, TRAILER_BYTES);
-        Trailer fields = file.parseMetadata(trailer, SegmentFooter::parseTrailer);
+        Trailer fields = readTrailer(file);
         SegmentFooter footer = file.readMetadata(fields.footer(), input -> parseFields(input, fields.formatVersion()));
         if (!footer.id.equals(file.getId())) {
             throw file.createException("its file holds " + footer.id, null);
         }
         return footer;
+    }
+
+    /** Returns a hash of the footer, and closes {@code file}. The footer has the checksums of the chunks, which have those of their blocks. */
+    static long readFingerprint(SegmentFile file) {
+        try (file) {
+            Extent footer = readTrailer(file).footer();
+            return Hashing.sha256()
+                    .hashBytes(file.readExtent(footer, new byte[0]), 0, footer.length())
+                    .asLong();
+        }
+    }
+
+    /** Throws {@link UnreadableSegmentException} unless {@code file} has {@code fingerprint}, and closes it. */
+    static void requireFingerprint(SegmentFile file, long fingerprint) {
+        if (readFingerprint(file) != fingerprint) {
+            throw file.createException("its file has other content than the expected one", null);
+        }
+    }
+
+    private static Trailer readTrailer(SegmentFile file) {
+        return file.parseMetadata(
+                file.readUnverified(file.getByteCount() - TRAILER_BYTES, TRAILER_BYTES), SegmentFooter::parseTrailer);
     }
 
     void writeTo(ExtentWriter writer) {

@@ -203,6 +203,16 @@ public final class SegmentStore implements AutoCloseable {
         verifyContents(openUnmapped(id));
     }
 
+    /** Returns a hash that identifies the segment's content. It reads only the footer. */
+    public long readFingerprint(SegmentId id) {
+        return SegmentFooter.readFingerprint(openUnmapped(id));
+    }
+
+    /** Throws {@link UnreadableSegmentException} unless the segment has {@code fingerprint}. */
+    public void requireFingerprint(SegmentId id, long fingerprint) {
+        SegmentFooter.requireFingerprint(openUnmapped(id), fingerprint);
+    }
+
     /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
     public void deleteSegment(SegmentId id) throws IOException {
         boolean wasLogged = log.deleteSegment(id);

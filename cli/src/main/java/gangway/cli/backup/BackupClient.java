@@ -1,17 +1,30 @@
 package gangway.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.FileId;
+import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupRequest;
+import gangway.coordinator.backup.BackupTable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Calls a coordinator's backup functions. */
 record BackupClient(Connection connection) {
+    /** One worker may have to read this many footers from its disk for one request. */
+    private static final int FINGERPRINT_BATCH_SIZE = 2000;
+
     static boolean hasState(SQLException exception, SqlState state) {
         return state.getCode().equals(exception.getSQLState());
     }
@@ -34,6 +47,24 @@ record BackupClient(Connection connection) {
                 return result.getString(1);
             }
         }
+    }
+
+    /** Has the workers read the fingerprints of all segments of {@code manifest}. */
+    BackupRequest.Fingerprints fetchFingerprints(BackupManifest manifest) throws SQLException {
+        Map<FileId, Long> groupIdsByFile = new HashMap<>();
+        for (BackupTable table : manifest.tables()) {
+            table.forEachSegment((file, _) ->
+                    groupIdsByFile.put(file, requireNonNull(table.source()).groupId()));
+        }
+        BackupRequest.Fingerprints all = new BackupRequest.Fingerprints(new HashMap<>(), new HashMap<>());
+        for (List<Map.Entry<FileId, Long>> batch :
+                Iterables.partition(groupIdsByFile.entrySet(), FINGERPRINT_BATCH_SIZE)) {
+            BackupRequest.Fingerprints some = (BackupRequest.Fingerprints)
+                    sendRequest(new BackupRequest.FetchFingerprints(ImmutableMap.copyOf(batch)));
+            all.fingerprintsByFile().putAll(some.fingerprintsByFile());
+            all.errorsByFile().putAll(some.errorsByFile());
+        }
+        return all;
     }
 
     @CanIgnoreReturnValue

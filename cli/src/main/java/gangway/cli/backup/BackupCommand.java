@@ -3,6 +3,7 @@ package gangway.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import gangway.cli.client.ConnectionOptions;
 import gangway.columnar.SqlException;
@@ -12,6 +13,7 @@ import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupOrigin;
 import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
+import gangway.coordinator.backup.SavedContents;
 import gangway.plan.external.ExternalUnit.SegmentCopy;
 import gangway.plan.external.StoredObject;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -58,7 +61,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--keep",
             paramLabel = "COUNT",
-            description = "After a complete backup, deletes all but the latest COUNT versions.")
+            description = "After a complete backup, deletes all but the latest COUNT complete versions.")
     @Nullable
     Integer keptCount;
 
@@ -68,6 +71,15 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(names = "--jobs", paramLabel = "COUNT", description = "Connections that copy to --directory. Default: 4.")
     int jobCount = 4;
 
+    /**
+     * Off by default, because damage in the store would then pass on to every later version. It saves the download of the whole
+     * backup, so turn it on for frequent backups between verifying ones. See journal/incremental-backups.md.
+     */
+    @Option(
+            names = "--skip-verification",
+            description = "Reuses the objects of earlier versions in --location without reading them.")
+    boolean skipsVerification;
+
     @Override
     public Integer call() throws IOException {
         if ((keptCount != null && keptCount < 1) || jobCount < 1 || jobCount > MAX_JOB_COUNT) {
@@ -75,6 +87,10 @@ public final class BackupCommand implements Callable<Integer> {
         }
         if (listsVersions && keptCount != null) {
             throw new IOException("--keep applies to a new backup, so it cannot be combined with --list");
+        }
+        if (skipsVerification && destination.directory != null) {
+            throw new IOException(
+                    "--skip-verification applies to --location, so it cannot be combined with --directory");
         }
         try {
             server.runConnected(listsVersions ? this::printVersions : this::saveBackup);
@@ -90,10 +106,14 @@ public final class BackupCommand implements Callable<Integer> {
         if (versions.isEmpty()) {
             throw new IOException(destination + " has no complete backup");
         }
+        Set<BackupRepository.SegmentIdentity> savedIdentities = repository.listSavedIdentities();
         for (Map.Entry<Integer, StoredObject> version : versions.entrySet()) {
             try {
-                System.out.println(
-                        "Version " + describeVersion(version.getKey(), repository.readManifest(version.getValue())));
+                BackupRepository.Version saved = repository.readVersion(version, savedIdentities);
+                System.out.printf(
+                        "Version %s%s%n",
+                        describeVersion(saved.number(), saved.manifest()),
+                        saved.isComplete() ? "" : "; INCOMPLETE, without " + saved.describeDamagedTables());
             } catch (SqlException exception) {
                 System.out.printf("Version %s: %s%n", version.getKey(), exception.getMessage());
             }
@@ -116,10 +136,18 @@ public final class BackupCommand implements Callable<Integer> {
                 copyStates(client, repository, version, previous == null ? null : previous.getValue(), progress);
         connection.setAutoCommit(true);
 
-        BackupManifest manifest = removeUnusedMissingValues(state);
-        repository.commitVersion(version, manifest);
         System.out.println(progress.describeCopies());
-        verifyTables(repository, manifest);
+        BackupManifest manifest = removeUnusedMissingValues(state);
+        Set<Long> damagedTableIds = findDamagedTables(repository, manifest);
+        repository.commitVersion(
+                version,
+                manifest.withContents(
+                        new SavedContents(requireNonNull(manifest.contents()).fingerprintsByFile(), damagedTableIds)));
+        if (!damagedTableIds.isEmpty()) {
+            throw new IOException(
+                    "%s of %s tables are damaged or unreadable, so version %s is incomplete, and only the others can be restored from it"
+                            .formatted(damagedTableIds.size(), manifest.tables().size(), version));
+        }
         client.sendRequest(new BackupRequest.RecordBackup(requireNonNull(manifest.origin())));
         System.out.println("Saved version " + describeVersion(version, manifest));
         if (keptCount != null) {
@@ -128,7 +156,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** Returns the state that the store now holds, except for segments that have failed twice. */
-    private static CopiedState copyStates(
+    private CopiedState copyStates(
             BackupClient client,
             BackupRepository repository,
             int version,
@@ -141,17 +169,23 @@ public final class BackupCommand implements Callable<Integer> {
             try {
                 BackupManifest manifest = fetchManifest(client);
                 repository.store().prepareForBackup();
-                List<SegmentCopy> copies = listCopies(manifest, version);
+                BackupRequest.Fingerprints found = client.fetchFingerprints(manifest);
+                Map<FileId, Long> fingerprints = found.fingerprintsByFile();
+                manifest = manifest.withContents(new SavedContents(fingerprints, Set.of()));
+                List<SegmentCopy> copies =
+                        listCopies(manifest, version, repository.findReusableSegments(manifest, version, previous));
                 progress.startVersion(copies);
-                BackupRequest.Copied outcome = repository
-                        .store()
-                        .saveSegments(copies, repository.findReusableSegments(manifest, version, previous), progress);
+                BackupRequest.Copied outcome = repository.store().saveSegments(copies, progress);
+                outcome.errorsByFile().putAll(found.errorsByFile());
                 client.connection().rollback();
                 if (!failedFiles.addAll(outcome.errorsByFile().keySet()) || isLastState) {
                     Set.copyOf(outcome.errorsByFile().values()).stream()
                             .limit(MAX_STATE_COUNT)
                             .forEach(error -> System.err.println("Cannot copy a segment: " + error));
-                    return new CopiedState(manifest, outcome);
+                    Map<FileId, Long> savedFingerprints = Map.copyOf(Maps.filterKeys(
+                            fingerprints, file -> !outcome.errorsByFile().containsKey(file)));
+                    return new CopiedState(
+                            manifest.withContents(new SavedContents(savedFingerprints, Set.of())), outcome);
                 }
             } catch (NoSuchFileException exception) {
                 // The backup that takes a version's number deletes the temporary files under it.
@@ -178,8 +212,10 @@ public final class BackupCommand implements Callable<Integer> {
         return BackupManifest.mergeParts(parts);
     }
 
-    /** Returns each segment once, although a table and its snapshots share most, in the order of the writes. */
-    private static List<SegmentCopy> listCopies(BackupManifest manifest, int version) {
+    /** Returns each readable segment once, although a table and its snapshots share most, in the order of the writes. */
+    private List<SegmentCopy> listCopies(
+            BackupManifest manifest, int version, Map<FileId, StoredObject> reusableObjects) {
+        Map<FileId, Long> fingerprints = requireNonNull(manifest.contents()).fingerprintsByFile();
         SetMultimap<Long, Integer> defaultColumnIdsByTable = LinkedHashMultimap.create();
         manifest.tables()
                 .forEach(table -> defaultColumnIdsByTable.putAll(
@@ -187,51 +223,51 @@ public final class BackupCommand implements Callable<Integer> {
         Map<FileId, SegmentCopy> copies = new HashMap<>();
         for (BackupTable table : manifest.tables()) {
             List<Integer> defaultColumnIds = List.copyOf(defaultColumnIdsByTable.get(table.getStoredTableId()));
-            table.forEachSegment((file, byteCount) -> copies.putIfAbsent(
-                    file,
-                    new SegmentCopy(
-                            requireNonNull(table.source()).groupId(),
-                            file.tableId(),
-                            file.shard(),
-                            file.writeId(),
-                            byteCount,
-                            BackupRepository.formatSegmentKey(manifest, version, file),
-                            defaultColumnIds)));
+            table.forEachSegment((file, byteCount) -> {
+                Long fingerprint = fingerprints.get(file);
+                if (fingerprint == null) {
+                    return;
+                }
+                StoredObject savedObject = reusableObjects.get(file);
+                boolean isTrusted = skipsVerification && savedObject != null && savedObject.byteCount() == byteCount;
+                copies.putIfAbsent(
+                        file,
+                        new SegmentCopy(
+                                requireNonNull(table.source()).groupId(),
+                                file.tableId(),
+                                file.shard(),
+                                file.writeId(),
+                                byteCount,
+                                fingerprint,
+                                isTrusted
+                                        ? null
+                                        : BackupRepository.formatSegmentKey(manifest, version, file, fingerprint),
+                                savedObject,
+                                defaultColumnIds));
+            });
         }
         return copies.values().stream()
                 .sorted(Comparator.comparingLong(SegmentCopy::writeId).thenComparingInt(SegmentCopy::shard))
                 .toList();
     }
 
-    /**
-     * The catalog keeps the value of {@code ADD COLUMN ... DEFAULT} even after it has been erased from every row. A table with a
-     * segment that could not be examined keeps its values, because the backup may have that segment.
-     */
+    /** The catalog keeps the value of {@code ADD COLUMN ... DEFAULT} even after it has been erased from every row. */
     private static BackupManifest removeUnusedMissingValues(CopiedState state) {
-        Set<Long> unexaminedTableIds = new HashSet<>();
-        state.outcome().errorsByFile().keySet().forEach(file -> unexaminedTableIds.add(file.tableId()));
         return state.manifest()
                 .withTables(state.manifest().tables().stream()
                         .map(table -> table.retainMissingValues(
-                                columnId -> unexaminedTableIds.contains(table.getStoredTableId())
-                                        || state.outcome()
-                                                .lackedColumnIds()
-                                                .getOrDefault(table.getStoredTableId(), Set.of())
-                                                .contains(columnId)))
+                                state.outcome().lackedColumnIds().getOrDefault(table.getStoredTableId(), Set.of())
+                                        ::contains))
                         .toList());
     }
 
-    private static void verifyTables(BackupRepository repository, BackupManifest manifest)
+    private static Set<Long> findDamagedTables(BackupRepository repository, BackupManifest manifest)
             throws IOException, SQLException {
         Map<FileId, StoredObject> objects = repository.findSegments(manifest);
-        long damagedCount = manifest.tables().parallelStream()
+        return manifest.tables().parallelStream()
                 .filter(table -> repository.findIntactShards(table, objects) == null)
-                .count();
-        if (damagedCount > 0) {
-            throw new IOException(
-                    "%s of %s tables are damaged or unreadable, and only the others can be restored from this backup"
-                            .formatted(damagedCount, manifest.tables().size()));
-        }
+                .map(BackupTable::getId)
+                .collect(Collectors.toSet());
     }
 
     static String describeVersion(int version, BackupManifest manifest) {

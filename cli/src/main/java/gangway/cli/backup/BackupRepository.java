@@ -1,11 +1,11 @@
 package gangway.cli.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import gangway.columnar.SqlException;
 import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupTable;
+import gangway.coordinator.backup.SavedContents;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.external.ExternalUnit;
 import gangway.plan.external.StoredObject;
 import java.io.IOException;
@@ -15,11 +15,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,26 +31,44 @@ import org.jspecify.annotations.Nullable;
  * The versions of a backup, and the segments that they share.
  *
  * <pre>
- * manifest                                              version 1
- * manifest.N                                            version N, which is written after its segments
- * segments/CLUSTER-RECOVERY/N/TABLE_SHARD_WRITE.segment   copied for version N
- * segments/TABLE_SHARD_WRITE.segment                    of a backup of 0.5.0 or earlier, which is version 1
+ * manifest                                                            version 1
+ * manifest.N                                                          version N, which is written after its segments
+ * segments/CLUSTER-RECOVERY/N/TABLE_SHARD_WRITE_FINGERPRINT.segment   copied for version N
+ * segments/TABLE_SHARD_WRITE.segment                                  of a backup of 0.5.0 or earlier, which is version 1
  * </pre>
  *
  * <p>Concurrent commands need no lock. Version N uses only segments of version N - 1 and those under its own number, and exists only
  * if no other command has taken that number. Pruning keeps the latest version and everything under a higher number.
  */
 record BackupRepository(BackupStore store) {
+    private static final int MAX_NAMED_TABLE_COUNT = 10;
     private static final String MANIFEST_NAME = "manifest";
     private static final Pattern MANIFEST_KEY = Pattern.compile("manifest(?:\\.([1-9]\\d{0,8}))?");
 
     /** It also matches the temporary files of an interrupted copy. */
-    private static final Pattern SEGMENT_KEY =
-            Pattern.compile("segments/(?:(\\d+-\\d+)/(\\d{1,9})/)?(-?\\d+)_(\\d+)_(-?\\d+)\\.segment(.*\\.pending)?");
+    private static final Pattern SEGMENT_KEY = Pattern.compile(
+            "segments/(?:(\\d+-\\d+)/(\\d{1,9})/)?(-?\\d+)_(\\d+)_(-?\\d+)(?:_(\\p{XDigit}{16}))?\\.segment(.*\\.pending)?");
 
-    private record SavedSegment(String generation, int version, FileId file, boolean isComplete, StoredObject object) {}
+    /** Objects with equal identities are copies of the same bytes. {@code fingerprint} is 0 in backups of 0.5.0 and earlier. */
+    record SegmentIdentity(String generation, FileId file, long fingerprint) {}
 
-    /** Returns the manifest of each complete version. */
+    private record SavedSegment(SegmentIdentity identity, int version, boolean isComplete, StoredObject object) {}
+
+    /** A stored version. It is complete if {@code damagedTables} is empty. */
+    record Version(int number, BackupManifest manifest, List<QualifiedName> damagedTables) {
+        boolean isComplete() {
+            return damagedTables.isEmpty();
+        }
+
+        String describeDamagedTables() {
+            return damagedTables.size() <= MAX_NAMED_TABLE_COUNT
+                    ? "the tables " + damagedTables
+                    : "%s tables, such as %s"
+                            .formatted(damagedTables.size(), damagedTables.subList(0, MAX_NAMED_TABLE_COUNT));
+        }
+    }
+
+    /** Returns the manifest of each version. */
     NavigableMap<Integer, StoredObject> listVersions() throws IOException, SQLException {
         NavigableMap<Integer, StoredObject> versions = new TreeMap<>();
         for (StoredObject object : store.listObjects(MANIFEST_NAME)) {
@@ -63,6 +84,30 @@ record BackupRepository(BackupStore store) {
         return BackupManifest.fromBytes(store.readObject(object));
     }
 
+    /** Returns the segments that exist, for {@link #readVersion}. */
+    Set<SegmentIdentity> listSavedIdentities() throws IOException, SQLException {
+        return findNewestCopies("", _ -> true).keySet();
+    }
+
+    /** A table counts as damaged if the backup found it so, or if {@code savedIdentities} lacks one of its segments. */
+    Version readVersion(Map.Entry<Integer, StoredObject> version, Set<SegmentIdentity> savedIdentities)
+            throws IOException, SQLException {
+        BackupManifest manifest = readManifest(version.getValue());
+        Set<QualifiedName> damagedTables = new LinkedHashSet<>();
+        for (BackupTable table : manifest.tables()) {
+            if (manifest.contents() != null
+                    && manifest.contents().damagedTableIds().contains(table.getId())) {
+                damagedTables.add(table.definition().name());
+            }
+            table.forEachSegment((file, _) -> {
+                if (!savedIdentities.contains(findIdentity(manifest, file))) {
+                    damagedTables.add(table.definition().name());
+                }
+            });
+        }
+        return new Version(version.getKey(), manifest, List.copyOf(damagedTables));
+    }
+
     /** Makes {@code manifest} the latest version, and deletes what earlier runs have copied in vain for that number. */
     void commitVersion(int version, BackupManifest manifest) throws IOException, SQLException {
         String key = version == 1 ? MANIFEST_NAME : MANIFEST_NAME + "." + version;
@@ -76,7 +121,7 @@ record BackupRepository(BackupStore store) {
             store.deleteObjects(isOwn ? List.of(key) : List.of());
             throw createOvertakenError();
         }
-        deleteUnusedSegments(Map.of(getGeneration(manifest), listFiles(manifest)), version, version);
+        deleteUnusedSegments(listIdentities(manifest), version, version);
     }
 
     IOException createOvertakenError() {
@@ -84,20 +129,19 @@ record BackupRepository(BackupStore store) {
                 "another backup to %s has finished meanwhile, so this one was not saved".formatted(store));
     }
 
-    static String formatSegmentKey(BackupManifest manifest, int version, FileId file) {
-        return "segments/%s/%s/%s_%s_%s.segment"
-                .formatted(getGeneration(manifest), version, file.tableId(), file.shard(), file.writeId());
+    static String formatSegmentKey(BackupManifest manifest, int version, FileId file, long fingerprint) {
+        return "segments/%s/%s/%s_%s_%s_%016x.segment"
+                .formatted(getGeneration(manifest), version, file.tableId(), file.shard(), file.writeId(), fingerprint);
     }
 
     /** Returns the segments that {@code manifest} may use without a copy if it becomes {@code version}. */
     Map<FileId, StoredObject> findReusableSegments(
             BackupManifest manifest, int version, @Nullable StoredObject previous) throws IOException, SQLException {
-        Set<FileId> previousFiles = Set.of();
+        Set<SegmentIdentity> previousIdentities = new HashSet<>();
         try {
             BackupManifest base = previous == null ? null : readManifest(previous);
             if (base != null && getGeneration(base).equals(getGeneration(manifest))) {
-                requireSameHistory(base, manifest);
-                previousFiles = listFiles(base);
+                previousIdentities.addAll(listIdentities(base));
             } else if (base != null) {
                 System.out.println(
                         "The previous version is of another cluster, release or forced recovery, so all segments are copied");
@@ -106,33 +150,22 @@ record BackupRepository(BackupStore store) {
             System.err.println(
                     "The previous version is unreadable, so all segments are copied: " + exception.getMessage());
         }
-        Map<FileId, StoredObject> objects = new HashMap<>();
-        for (SavedSegment segment : listCompleteSegments(manifest)) {
-            if (segment.version() == version || previousFiles.contains(segment.file())) {
-                objects.put(segment.file(), segment.object());
-            }
-        }
-        return objects;
+        return findSegments(
+                manifest, segment -> segment.version() == version || previousIdentities.contains(segment.identity()));
     }
 
-    /** A cluster whose disks were all reverted or cloned keeps its generation, and gives the ids of later segments to other rows. */
-    private void requireSameHistory(BackupManifest earlier, BackupManifest later) throws IOException {
-        Map<FileId, Long> laterSizes = listFileSizes(later);
-        if (requireNonNull(earlier.origin()).catalogVersion()
-                        > requireNonNull(later.origin()).catalogVersion()
-                || listFileSizes(earlier).entrySet().stream()
-                        .anyMatch(file ->
-                                !file.getValue().equals(laterSizes.getOrDefault(file.getKey(), file.getValue())))) {
-            throw new IOException(
-                    "the cluster has another history than the previous version in %s, as after its disks were reverted or cloned; back it up to a new destination"
-                            .formatted(store));
-        }
-    }
-
-    /** Returns the newest copy of each segment of the manifest's generation. A damaged segment is copied again by a later version. */
+    /** Returns the newest copy of each segment of the manifest. A damaged segment is copied again by a later version. */
     Map<FileId, StoredObject> findSegments(BackupManifest manifest) throws IOException, SQLException {
+        return findSegments(manifest, _ -> true);
+    }
+
+    private Map<FileId, StoredObject> findSegments(BackupManifest manifest, Predicate<SavedSegment> isEligible)
+            throws IOException, SQLException {
+        Map<SegmentIdentity, StoredObject> copies = findNewestCopies(getGeneration(manifest), isEligible);
         Map<FileId, StoredObject> objects = new HashMap<>();
-        listCompleteSegments(manifest).forEach(segment -> objects.put(segment.file(), segment.object()));
+        for (SegmentIdentity identity : listIdentities(manifest)) {
+            objects.compute(identity.file(), (_, _) -> copies.get(identity));
+        }
         return objects;
     }
 
@@ -160,43 +193,42 @@ record BackupRepository(BackupStore store) {
         return store.verifyTable(table, shards) ? shards : null;
     }
 
-    /** Deletes all but the latest {@code keptCount} versions, and the segments that only those need. Returns how many it deleted. */
+    /**
+     * Deletes the versions before the latest {@code keptCount} complete ones, and the segments that only those need. Returns how many
+     * it deleted.
+     */
     int pruneVersions(int keptCount) throws IOException, SQLException {
         NavigableMap<Integer, StoredObject> versions = listVersions();
-        List<StoredObject> manifests = List.copyOf(versions.values());
-        int prunedCount = Math.max(0, manifests.size() - keptCount);
-        Map<String, Set<FileId>> usedFilesByGeneration = new HashMap<>();
-        for (StoredObject object : manifests.subList(prunedCount, manifests.size())) {
-            BackupManifest manifest = readManifest(object);
-            usedFilesByGeneration
-                    .computeIfAbsent(getGeneration(manifest), _ -> new HashSet<>())
-                    .addAll(listFiles(manifest));
+        int latestNumber = versions.lastKey();
+        Set<SegmentIdentity> savedIdentities = listSavedIdentities();
+        Set<SegmentIdentity> usedIdentities = new HashSet<>();
+        for (int completeCount = 0; completeCount < keptCount && !versions.isEmpty(); ) {
+            Version kept = readVersion(versions.pollLastEntry(), savedIdentities);
+            usedIdentities.addAll(listIdentities(kept.manifest()));
+            completeCount += kept.isComplete() ? 1 : 0;
         }
-        store.deleteObjects(manifests.subList(0, prunedCount).stream()
-                .map(StoredObject::key)
-                .toList());
-        deleteUnusedSegments(usedFilesByGeneration, 1, versions.lastKey());
-        return prunedCount;
+        store.deleteObjects(versions.values().stream().map(StoredObject::key).toList());
+        deleteUnusedSegments(usedIdentities, 1, latestNumber);
+        return versions.size();
     }
 
-    private void deleteUnusedSegments(Map<String, Set<FileId>> usedFilesByGeneration, int minVersion, int maxVersion)
+    private void deleteUnusedSegments(Set<SegmentIdentity> usedIdentities, int minVersion, int maxVersion)
             throws IOException, SQLException {
         store.deleteObjects(listSegments("").stream()
                 .filter(segment -> segment.version() >= minVersion && segment.version() <= maxVersion)
-                .filter(segment -> !segment.isComplete()
-                        || !usedFilesByGeneration
-                                .getOrDefault(segment.generation(), Set.of())
-                                .contains(segment.file()))
+                .filter(segment -> !segment.isComplete() || !usedIdentities.contains(segment.identity()))
                 .map(segment -> segment.object().key())
                 .toList());
     }
 
-    private List<SavedSegment> listCompleteSegments(BackupManifest manifest) throws IOException, SQLException {
-        String generation = getGeneration(manifest);
-        return listSegments(generation).stream()
-                .filter(segment -> segment.isComplete() && segment.generation().equals(generation))
+    private Map<SegmentIdentity, StoredObject> findNewestCopies(
+            String generationPrefix, Predicate<SavedSegment> isEligible) throws IOException, SQLException {
+        Map<SegmentIdentity, StoredObject> copies = new HashMap<>();
+        listSegments(generationPrefix).stream()
+                .filter(isEligible.and(SavedSegment::isComplete))
                 .sorted(Comparator.comparingInt(SavedSegment::version))
-                .toList();
+                .forEachOrdered(segment -> copies.put(segment.identity(), segment.object()));
+        return copies;
     }
 
     private List<SavedSegment> listSegments(String generationPrefix) throws IOException, SQLException {
@@ -204,14 +236,15 @@ record BackupRepository(BackupStore store) {
         for (StoredObject object : store.listObjects("segments/" + generationPrefix)) {
             Matcher key = SEGMENT_KEY.matcher(object.key());
             if (key.matches()) {
+                FileId file = new FileId(
+                        Long.parseLong(key.group(3)), Integer.parseInt(key.group(4)), Long.parseLong(key.group(5)));
                 segments.add(new SavedSegment(
-                        key.group(1) == null ? "" : key.group(1),
+                        new SegmentIdentity(
+                                key.group(1) == null ? "" : key.group(1),
+                                file,
+                                key.group(6) == null ? 0 : Long.parseUnsignedLong(key.group(6), 16)),
                         key.group(2) == null ? 1 : Integer.parseInt(key.group(2)),
-                        new FileId(
-                                Long.parseLong(key.group(3)),
-                                Integer.parseInt(key.group(4)),
-                                Long.parseLong(key.group(5))),
-                        key.group(6) == null,
+                        key.group(7) == null,
                         object));
             }
         }
@@ -222,13 +255,21 @@ record BackupRepository(BackupStore store) {
         return manifest.origin() == null ? "" : manifest.origin().formatGeneration();
     }
 
-    private static Set<FileId> listFiles(BackupManifest manifest) {
-        return listFileSizes(manifest).keySet();
+    /** Returns null if the backup could not save {@code file}. */
+    private static @Nullable SegmentIdentity findIdentity(BackupManifest manifest, FileId file) {
+        SavedContents contents = manifest.contents();
+        Long fingerprint = contents == null
+                ? Long.valueOf(0)
+                : contents.fingerprintsByFile().get(file);
+        return fingerprint == null ? null : new SegmentIdentity(getGeneration(manifest), file, fingerprint);
     }
 
-    private static Map<FileId, Long> listFileSizes(BackupManifest manifest) {
-        Map<FileId, Long> sizes = new HashMap<>();
-        manifest.tables().forEach(table -> table.forEachSegment(sizes::put));
-        return sizes;
+    private static Set<SegmentIdentity> listIdentities(BackupManifest manifest) {
+        Set<SegmentIdentity> identities = new HashSet<>();
+        for (BackupTable table : manifest.tables()) {
+            table.forEachSegment((file, _) ->
+                    Optional.ofNullable(findIdentity(manifest, file)).ifPresent(identities::add));
+        }
+        return identities;
     }
 }

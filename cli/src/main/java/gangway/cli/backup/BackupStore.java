@@ -1,6 +1,5 @@
 package gangway.cli.backup;
 
-import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.plan.catalog.QualifiedName;
@@ -9,7 +8,6 @@ import gangway.plan.external.StoredObject;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 
 /** A directory or a prefix in object storage. {@link BackupRepository} decides the keys, which are relative to it. */
 interface BackupStore {
@@ -25,9 +23,8 @@ interface BackupStore {
 
     void deleteObjects(List<String> keys) throws IOException, SQLException;
 
-    /** Copies each segment from the cluster to its key, unless {@code reusableObjects} has an intact copy. */
-    BackupRequest.Copied saveSegments(
-            List<ExternalUnit.SegmentCopy> copies, Map<FileId, StoredObject> reusableObjects, CopyProgress progress)
+    /** Copies each segment from the cluster to its key, unless its saved object is intact. */
+    BackupRequest.Copied saveSegments(List<ExternalUnit.SegmentCopy> copies, CopyProgress progress)
             throws IOException, SQLException;
 
     /** Returns false, and prints the reason, if it finds that the table cannot be restored. All of its segments exist. */

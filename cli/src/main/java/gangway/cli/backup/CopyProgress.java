@@ -33,6 +33,10 @@ final class CopyProgress {
         }
     }
 
+    static void reportDamage(String savedName, String reason) {
+        System.err.printf("%s is damaged, and is copied again: %s%n", savedName, reason);
+    }
+
     synchronized String describeCopies() {
         return "Copied %,d of %,d bytes, in %,d of %,d segments"
                 .formatted(copiedBytes, totalBytes, copiedCount, totalCount);

@@ -8,7 +8,6 @@ import com.google.common.io.MoreFiles;
 import gangway.cli.client.ConnectionOptions;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.DiskFiles;
-import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.coordinator.pgcatalog.Identifiers;
@@ -25,7 +24,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** A backup on the machine that runs the command. Its bytes pass through a coordinator, on {@code connectionCount} connections. */
@@ -103,11 +101,9 @@ record DirectoryStore(Path directory, ConnectionOptions server, BackupClient cli
     }
 
     @Override
-    public BackupRequest.Copied saveSegments(
-            List<ExternalUnit.SegmentCopy> copies, Map<FileId, StoredObject> reusableObjects, CopyProgress progress)
+    public BackupRequest.Copied saveSegments(List<ExternalUnit.SegmentCopy> copies, CopyProgress progress)
             throws IOException, SQLException {
-        return new SegmentDownloader(directory, copies, reusableObjects, progress)
-                .copySegments(server, client, connectionCount);
+        return new SegmentDownloader(directory, copies, progress).copySegments(server, client, connectionCount);
     }
 
     @Override

@@ -14,10 +14,8 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A backup in object storage, at {@code NAME/PATH}. The workers move its segments, and a coordinator all else, so the command needs
@@ -84,17 +82,13 @@ record LocationStore(String path, BackupClient client) implements BackupStore {
     }
 
     @Override
-    public BackupRequest.Copied saveSegments(
-            List<SegmentCopy> copies, Map<FileId, StoredObject> reusableObjects, CopyProgress progress)
-            throws SQLException {
-        BackupRequest.Copied outcome = new BackupRequest.Copied(new HashMap<>(), new HashMap<>());
+    public BackupRequest.Copied saveSegments(List<SegmentCopy> copies, CopyProgress progress) throws SQLException {
+        BackupRequest.Copied outcome = BackupRequest.Copied.createEmpty();
         List<SegmentCopy> batch = new ArrayList<>();
         long batchBytes = 0;
         int shardCount = 1;
         for (SegmentCopy copy : copies) {
-            StoredObject object = reusableObjects.get(FileId.fromCopy(copy));
-            boolean isReused = object != null && object.byteCount() == copy.byteCount();
-            if (isReused && copy.defaultColumnIds().isEmpty()) {
+            if (copy.key() == null && copy.defaultColumnIds().isEmpty()) {
                 progress.recordSegment(copy, /* wasCopied= */ false);
                 continue;
             }
@@ -107,8 +101,8 @@ record LocationStore(String path, BackupClient client) implements BackupStore {
                 batch.clear();
                 batchBytes = 0;
             }
-            batch.add(isReused ? copy.withKey(null) : copy);
-            batchBytes += batch.getLast().countBytes();
+            batch.add(copy);
+            batchBytes += copy.countBytes();
         }
         if (!batch.isEmpty()) {
             saveBatch(batch, outcome, progress);
@@ -125,8 +119,11 @@ record LocationStore(String path, BackupClient client) implements BackupStore {
                         .computeIfAbsent(tableId, _ -> new HashSet<>())
                         .addAll(columnIds));
         for (SegmentCopy copy : batch) {
-            progress.recordSegment(
-                    copy, copy.key() != null && !copied.errorsByFile().containsKey(FileId.fromCopy(copy)));
+            boolean wasCopied = copied.copiedFiles().contains(FileId.fromCopy(copy));
+            if (wasCopied && copy.savedObject() != null) {
+                CopyProgress.reportDamage(copy.savedObject().key(), "it is unreadable or differs from the segment");
+            }
+            progress.recordSegment(copy, wasCopied);
         }
     }
 

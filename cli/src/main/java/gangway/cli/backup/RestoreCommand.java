@@ -50,7 +50,10 @@ public final class RestoreCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     StoreOptions source = new StoreOptions();
 
-    @Option(names = "--version", paramLabel = "NUMBER", description = "The version to restore. Default: the latest.")
+    @Option(
+            names = "--version",
+            paramLabel = "NUMBER",
+            description = "The version to restore. Default: the latest, if it is complete.")
     @Nullable
     Integer selectedVersion;
 
@@ -91,6 +94,9 @@ public final class RestoreCommand implements Callable<Integer> {
         if (manifestObject == null) {
             throw new IOException("%s has no version %s, but only %s".formatted(source, version, versions.keySet()));
         }
+        if (selectedVersion == null && selection == null) {
+            refuseIncompleteDefault(repository, versions);
+        }
         BackupManifest manifest = repository.readManifest(manifestObject);
         manifest = skipsSnapshots ? manifest.withoutSnapshotCopies() : manifest;
         Map<FileId, StoredObject> objects = repository.findSegments(manifest);
@@ -112,6 +118,27 @@ public final class RestoreCommand implements Callable<Integer> {
         restoreRows(repository.store(), table, shards, name);
         connection.commit();
         System.out.printf("Restored table %s from version %s%n", name, version);
+    }
+
+    /** An incomplete latest version lacks tables, and an earlier complete one lacks later changes, so neither is a safe default. */
+    private void refuseIncompleteDefault(BackupRepository repository, NavigableMap<Integer, StoredObject> versions)
+            throws IOException, SQLException {
+        if (versions.size() == 1) {
+            return;
+        }
+        Set<BackupRepository.SegmentIdentity> savedIdentities = repository.listSavedIdentities();
+        BackupRepository.Version latest = repository.readVersion(versions.lastEntry(), savedIdentities);
+        if (latest.isComplete()) {
+            return;
+        }
+        for (Map.Entry<Integer, StoredObject> earlier :
+                versions.headMap(latest.number(), false).descendingMap().entrySet()) {
+            if (repository.readVersion(earlier, savedIdentities).isComplete()) {
+                throw new IOException(
+                        "nothing was restored from %s: the latest version lacks %s; pass --version %s for the latest complete one, or --version %s for the other tables' later rows"
+                                .formatted(source, latest.describeDamagedTables(), earlier.getKey(), latest.number()));
+            }
+        }
     }
 
     private static void restoreEverything(

@@ -22,7 +22,6 @@ import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,18 +37,11 @@ final class SegmentDownloader {
 
     private final Path directory;
     private final Queue<SegmentCopy> remainingCopies;
-    private final Map<FileId, StoredObject> reusableObjects;
     private final CopyProgress progress;
-    private final BackupRequest.Copied outcome =
-            new BackupRequest.Copied(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+    private final BackupRequest.Copied outcome = BackupRequest.Copied.createEmpty();
 
-    SegmentDownloader(
-            Path directory,
-            List<SegmentCopy> copies,
-            Map<FileId, StoredObject> reusableObjects,
-            CopyProgress progress) {
+    SegmentDownloader(Path directory, List<SegmentCopy> copies, CopyProgress progress) {
         this.directory = directory;
-        this.reusableObjects = reusableObjects;
         this.progress = progress;
         remainingCopies = new ConcurrentLinkedQueue<>(copies);
     }
@@ -94,7 +86,7 @@ final class SegmentDownloader {
     private void copyRemainingSegments(BackupClient client) throws IOException, SQLException {
         try {
             for (SegmentCopy copy = remainingCopies.poll(); copy != null; copy = remainingCopies.poll()) {
-                StoredObject reusable = reusableObjects.get(FileId.fromCopy(copy));
+                StoredObject reusable = copy.savedObject();
                 boolean isReused = reusable != null && isIntact(copy, directory.resolve(reusable.key()));
                 if (isReused || tryCopyFromAnyReplica(client, copy)) {
                     recordLackedColumns(
@@ -112,10 +104,10 @@ final class SegmentDownloader {
 
     private static boolean isIntact(SegmentCopy copy, Path path) {
         try {
-            SegmentFiles.verifyFile(getSegmentId(copy), path);
+            SegmentFiles.verifyFile(getSegmentId(copy), copy.fingerprint(), path);
             return true;
         } catch (UnreadableSegmentException exception) {
-            System.err.printf("%s is damaged, and is copied again: %s%n", path, exception.getMessage());
+            CopyProgress.reportDamage(path.toString(), String.valueOf(exception.getMessage()));
             return false;
         }
     }
@@ -171,7 +163,7 @@ final class SegmentDownloader {
                 }
             }
             DiskFiles.syncPath(temporaryFile);
-            SegmentFiles.verifyFile(getSegmentId(copy), temporaryFile);
+            SegmentFiles.verifyFile(getSegmentId(copy), copy.fingerprint(), temporaryFile);
             Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
             return true;
         } finally {

@@ -209,7 +209,8 @@ class BackupLimitsTest {
                                     List.of(),
                                     saved.users(),
                                     saved.locations(),
-                                    saved.origin())
+                                    saved.origin(),
+                                    saved.contents())
                             .toBytes());
             cluster.executeSql("DROP TABLE salaries");
 

@@ -3,12 +3,21 @@ package gangway.tests.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.plan.external.StoredObject;
+import gangway.storage.SegmentEncoder;
+import gangway.storage.SegmentId;
+import gangway.storage.SegmentStore;
+import gangway.storage.SmallSegment;
+import gangway.storage.StoredColumn;
 import gangway.tests.fixture.FaultyStoreProxy.Fault;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.ObjectStoreServer;
 import gangway.tests.fixture.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -218,33 +227,87 @@ class BackupVersionsTest {
                 .containsExactly("6");
     }
 
-    /** Such a cluster has the same id and recovery generation, and gives the ids of the lost writes to others. */
+    /** A reverted cluster gives the ids of its lost writes to others. Which ones depends on timing, so this replaces a segment instead. */
     @Test
-    void refusesAClusterThatWasRevertedToBeforeThePreviousVersion(@TempDir Path images) throws Exception {
-        try (TestCluster source = TestCluster.start("--managers=1", "--coordinators=1", "--workers=1")) {
-            source.stopCluster();
-            runProgram("cp", "-a", source.getDirectory() + "/.", images.toString());
-            source.startCluster();
-            for (int index = 0; index < 20; index++) {
-                source.executeSql("CREATE TABLE lost_%s AS SELECT 1 AS n".formatted(index));
+    void keepsBothContentsOfASegmentIdThatWasUsedTwice() throws Exception {
+        try (TestCluster source = startSingleWorker()) {
+            source.executeSql("CREATE TABLE amounts WITH (shards = 1) AS SELECT 1::bigint AS n");
+            for (Destination destination : Destination.values()) {
+                runCommand("backup", source, destination).requireSuccess();
             }
-            runCommand("backup", source, Destination.DIRECTORY).requireSuccess();
             source.stopCluster();
-            runProgram("rm", "-r", source.getDirectory().toString());
-            runProgram("cp", "-a", images.toString(), source.getDirectory().toString());
+            replaceOnlySegment(Path.of(source.getNode("worker-0").dataDirectory(), "segments"), 2);
             source.startCluster();
+            for (Destination destination : Destination.values()) {
+                runCommand("backup", source, destination).requireSuccess();
+            }
+        }
 
-            assertThat(runCommand("backup", source, Destination.DIRECTORY, "--keep=1")
-                            .output())
-                    .contains("has another history than the previous version");
-            assertThat(listFileSizes(Destination.DIRECTORY))
-                    .containsKey("manifest")
-                    .doesNotContainKey("manifest.2");
+        for (Destination destination : Destination.values()) {
+            for (int version = 1; version <= 2; version++) {
+                runCommand("restore", destination, "--version=" + version, "--table=amounts", "--as=books.amounts")
+                        .requireSuccess();
+                assertThat(cluster.queryRows("TABLE books.amounts")).containsExactly(String.valueOf(version));
+                cluster.executeSql("DROP TABLE books.amounts");
+            }
         }
     }
 
-    private static void runProgram(String... command) {
-        GangwayCommand.runProcess(new ProcessBuilder(command)).requireSuccess();
+    private static void replaceOnlySegment(Path segmentDirectory, long amount) throws IOException {
+        try (SegmentStore store = SegmentStore.openWithLog(segmentDirectory)) {
+            SegmentId id = Iterables.getOnlyElement(store.listSegments());
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            SegmentEncoder encoder =
+                    new SegmentEncoder(id, List.of(new StoredColumn(0, DataType.BIGINT)), _ -> null, bytes::writeBytes);
+            encoder.appendRows(Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(amount))), new int[] {0}, 0, 1);
+            assertThat(encoder.finishSegment()).isEqualTo(store.getByteCount(id));
+            store.deleteSegment(id);
+            store.reclaimSpace();
+            store.storeSegments(List.of(new SmallSegment(id, bytes.toByteArray())));
+        }
+    }
+
+    private static TestCluster startSingleWorker() throws Exception {
+        TestCluster source = TestCluster.startWithEnvironment(
+                server.getEnvironment(), "--managers=1", "--coordinators=1", "--workers=1");
+        source.executeSql("CREATE LOCATION vault URL 's3://lake/' PROFILE 'test'");
+        return source;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void neitherKeepsNorRestoresAnIncompleteVersionInPlaceOfACompleteOne(Destination destination) throws Exception {
+        try (TestCluster source = startSingleWorker()) {
+            source.executeSql("CREATE TABLE amounts WITH (shards = 1) AS SELECT 1 AS n");
+            runCommand("backup", source, destination).requireSuccess();
+            source.executeSql("UPDATE amounts SET n = 2", "VACUUM FULL amounts", "CREATE TABLE empty (n int)");
+            source.killNode("worker-0");
+            assertThat(runCommand("backup", source, destination, "--keep=1").output())
+                    .contains("version 2 is incomplete");
+            source.startNode("worker-0");
+
+            assertThat(runCommand("backup", source, destination, "--list")
+                            .requireSuccess()
+                            .lines())
+                    .filteredOn(line -> line.contains("INCOMPLETE"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("Version 2 ")
+                    .endsWith("without the tables [public.amounts]");
+            assertThat(runCommand("restore", destination).output())
+                    .contains("nothing was restored", "--version 1 for the latest complete one");
+            runCommand("restore", destination, "--table=empty", "--as=books.empty")
+                    .requireSuccess();
+
+            assertThat(source.queryRows("TABLE amounts")).containsExactly("2");
+            assertThat(runCommand("backup", source, destination, "--keep=2").requireSuccess())
+                    .contains("Deleted 0 earlier versions");
+            runCommand("restore", destination, "--version=1", "--table=amounts", "--as=books.amounts")
+                    .requireSuccess();
+            assertThat(cluster.queryRows("TABLE books.amounts")).containsExactly("1");
+            assertThat(runCommand("backup", source, destination, "--keep=2").requireSuccess())
+                    .contains("Deleted 2 earlier versions");
+        }
     }
 
     @Test
@@ -273,18 +336,35 @@ class BackupVersionsTest {
         assertThat(readDigest("books.large")).isEqualTo(expectedRows);
     }
 
-    @Test
-    void copiesADamagedFileOfAnEarlierVersionAgain() throws Exception {
-        runCommand("backup", Destination.DIRECTORY).requireSuccess();
-        Path file = directory.resolve(listFileSizes(Destination.DIRECTORY).lastKey());
-        Files.write(file, flipByte(Files.readAllBytes(file)));
+    @ParameterizedTest
+    @EnumSource
+    void copiesADamagedFileOfAnEarlierVersionAgain(Destination destination) throws Exception {
+        runCommand("backup", destination).requireSuccess();
+        String key = listFileSizes(destination).lastKey();
+        if (destination == Destination.DIRECTORY) {
+            Files.write(directory.resolve(key), flipByte(Files.readAllBytes(directory.resolve(key))));
+        } else {
+            server.writeObject(
+                    key, flipByte(server.readObject(server.listObjects(key).getFirst())));
+            assertThat(runCommand("backup", destination, "--skip-verification").requireSuccess())
+                    .contains("in 0 of 6 segments");
+        }
 
-        assertThat(runCommand("backup", Destination.DIRECTORY).requireSuccess())
+        assertThat(runCommand("backup", destination).requireSuccess())
                 .contains("is damaged, and is copied again", "in 1 of 6 segments");
 
-        runCommand("restore", Destination.DIRECTORY, "--version=1", "--table=books.charges", "--as=earlier")
+        runCommand("restore", destination, "--version=1", "--table=books.charges", "--as=earlier")
                 .requireSuccess();
         assertThat(readDigest("books.earlier")).isEqualTo(readDigest("books.charges"));
+    }
+
+    @Test
+    void copiesAnObjectAgainThatTheStoreCannotRead() {
+        runCommand("backup", Destination.LOCATION).requireSuccess();
+        String key = server.listObjects(prefix + "segments/").getFirst().key();
+        server.getProxy().setPolicy(request -> request.matches("GET \\S+" + key + " .*") ? Fault.REFUSAL : Fault.NONE);
+
+        assertThat(runCommand("backup", Destination.LOCATION).requireSuccess()).contains("in 1 of 6 segments");
     }
 
     @Test
@@ -435,9 +515,7 @@ class BackupVersionsTest {
         runCommand("backup", Destination.LOCATION).requireSuccess();
         cluster.executeSql("DROP LOCATION exports");
 
-        try (TestCluster target = TestCluster.startWithEnvironment(
-                server.getEnvironment(), "--managers=1", "--coordinators=1", "--workers=1")) {
-            target.executeSql("CREATE LOCATION vault URL 's3://lake/' PROFILE 'test'");
+        try (TestCluster target = startSingleWorker()) {
             runCommand("restore", target, Destination.LOCATION).requireSuccess();
 
             for (String table : List.of("books.hot", "books.hot WHERE customer = 1", "books.rates")) {

@@ -1,15 +1,23 @@
 package gangway.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.cluster.SnapshotPin;
 import gangway.coordinator.pgcatalog.FunctionArguments;
 import gangway.coordinator.query.ExternalTickets;
@@ -18,7 +26,12 @@ import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
 import gangway.rpc.query.ReadChunk;
+import gangway.rpc.query.ReadFingerprints;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Functions for administrators only. Binary values are Base64 text. */
@@ -70,6 +83,7 @@ public final class BackupFunctions {
                 switch (BackupRequest.CODEC.decode(Base64.getDecoder().decode(arguments.getString(0)))) {
                     case BackupRequest.ExtendSnapshot() -> new BackupRequest.Done(true);
                     case BackupRequest.ReadSegment read -> readSegment(read);
+                    case BackupRequest.FetchFingerprints(var groupIdsByFile) -> fetchFingerprints(groupIdsByFile);
                     case BackupRequest.RecordBackup(BackupOrigin origin) -> {
                         session.getTransaction().requireWritable("a backup");
                         session.getTransaction().addChange(new CatalogChange.RecordBackup(origin.timeMicros()));
@@ -102,6 +116,40 @@ public final class BackupFunctions {
         } catch (SqlException exception) {
             session.getCancellation().throwIfCanceled();
             throw new SqlException(SqlState.IO_ERROR, exception.getError().message(), exception);
+        }
+    }
+
+    /** Each round asks all workers at once, for the segments that their earlier replicas could not read. */
+    private BackupRequest.Fingerprints fetchFingerprints(Map<FileId, Long> groupIdsByFile) {
+        Catalog latest = controlPlane.getCatalog();
+        Map<FileId, Long> fingerprints = new HashMap<>();
+        Map<FileId, String> errors =
+                new HashMap<>(Maps.transformValues(groupIdsByFile, _ -> "no replica is available"));
+        for (int replicaIndex = 0; ; replicaIndex++) {
+            ListMultimap<Integer, FileId> filesByWorker = ArrayListMultimap.create();
+            for (FileId file : errors.keySet()) {
+                List<Integer> replicas =
+                        SegmentFetcher.listReplicas(latest, requireNonNull(groupIdsByFile.get(file)), file);
+                if (replicaIndex < replicas.size()) {
+                    filesByWorker.put(replicas.get(replicaIndex), file);
+                }
+            }
+            if (filesByWorker.isEmpty()) {
+                return new BackupRequest.Fingerprints(fingerprints, errors);
+            }
+            List<CompletableFuture<ReadFingerprints.Fingerprints>> replies = new ArrayList<>();
+            Multimaps.asMap(filesByWorker)
+                    .forEach((worker, files) -> replies.add(session.getServices()
+                            .segmentFetcher()
+                            .fetchFingerprints(latest, worker, files)
+                            .exceptionally(failure -> new ReadFingerprints.Fingerprints(
+                                    Map.of(), Maps.toMap(files, _ -> String.valueOf(failure.getMessage()))))));
+            for (CompletableFuture<ReadFingerprints.Fingerprints> future : replies) {
+                ReadFingerprints.Fingerprints reply = session.getCancellation().awaitFuture(future);
+                fingerprints.putAll(reply.fingerprintsByFile());
+                reply.fingerprintsByFile().keySet().forEach(errors::remove);
+                errors.putAll(reply.errorsByFile());
+            }
         }
     }
 

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * One version of the catalog, without workers, temporary schemas and the query history. Stored as: format version, CRC-32C, record.
  *
  * @param origin null in backups of 0.5.0 and earlier
+ * @param contents null in backups of 0.5.0 and earlier, and in the parts that travel to and from a coordinator
  */
 public record BackupManifest(
         Map<String, ObjectAttributes> schemas,
@@ -54,7 +55,8 @@ public record BackupManifest(
         List<Team> teams,
         List<User> users,
         List<Location> locations,
-        @Nullable BackupOrigin origin) {
+        @Nullable BackupOrigin origin,
+        @Nullable SavedContents contents) {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     /** A manifest travels in parts, because a whole one can exceed the limits of a message and of a query's memory. */
@@ -79,6 +81,9 @@ public record BackupManifest(
         @Nullable
         BackupOrigin origin;
 
+        @Nullable
+        SavedContents contents;
+
         void addAll(BackupManifest part) {
             schemas.putAll(part.schemas);
             tables.addAll(part.tables);
@@ -87,6 +92,7 @@ public record BackupManifest(
             users.addAll(part.users);
             locations.addAll(part.locations);
             origin = part.origin;
+            contents = part.contents;
         }
     }
 
@@ -100,7 +106,8 @@ public record BackupManifest(
                 builder.teams,
                 builder.users,
                 builder.locations,
-                builder.origin);
+                builder.origin,
+                builder.contents);
     }
 
     private BackupManifest edit(Consumer<Builder> editor) {
@@ -217,6 +224,10 @@ public record BackupManifest(
 
     BackupManifest withOrigin(BackupOrigin newOrigin) {
         return edit(builder -> builder.origin = newOrigin);
+    }
+
+    public BackupManifest withContents(SavedContents newContents) {
+        return edit(builder -> builder.contents = newContents);
     }
 
     public BackupManifest withoutSnapshotCopies() {

@@ -1,7 +1,7 @@
 package gangway.coordinator.backup;
 
 /**
- * The state that a backup has saved. A segment's id means the same bytes only within one cluster and recovery generation.
+ * The state that a backup has saved.
  *
  * @param recoveryIndex the log index at which the latest forced recovery started, or 0
  * @param timeMicros the start of the backup's transaction. Every commit that was confirmed before it is in the backup.

@@ -9,6 +9,7 @@ import gangway.rpc.codec.Codec;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code gangway backup} and {@code gangway restore} ask of a coordinator through {@code gangway_run_backup_request}. */
@@ -35,8 +36,21 @@ public sealed interface BackupRequest {
      *
      * @param errorsByFile the segments that no replica could deliver
      * @param lackedColumnIds by stored table, those columns with a missing value that one of its segments lacks
+     * @param copiedFiles the segments of a {@link SaveSegments} that were written
      */
-    record Copied(Map<FileId, String> errorsByFile, Map<Long, Set<Integer>> lackedColumnIds) implements Reply {}
+    record Copied(Map<FileId, String> errorsByFile, Map<Long, Set<Integer>> lackedColumnIds, Set<FileId> copiedFiles)
+            implements Reply {
+        /** Returns an outcome that several threads may add to. */
+        public static Copied createEmpty() {
+            return new Copied(new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+        }
+    }
+
+    /** Each requested segment is in one of the maps. */
+    record Fingerprints(Map<FileId, Long> fingerprintsByFile, Map<FileId, String> errorsByFile) implements Reply {}
+
+    /** Returns the {@link Fingerprints} of segments, each from the first replica that can read it. */
+    record FetchFingerprints(Map<FileId, Long> groupIdsByFile) implements BackupRequest {}
 
     /** Restarts the timeout of the transaction's snapshot, or fails with SQLSTATE 40001 if it has ended. */
     record ExtendSnapshot() implements BackupRequest {}

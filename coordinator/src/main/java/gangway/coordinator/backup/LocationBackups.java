@@ -100,7 +100,12 @@ final class LocationBackups {
         Map<FileId, List<Integer>> candidatesByFile = new HashMap<>();
         for (SegmentCopy copy : copies) {
             remainingCopies.put(
-                    FileId.fromCopy(copy), copy.key() == null ? copy : copy.withKey(path.key() + copy.key()));
+                    FileId.fromCopy(copy),
+                    copy.key() == null
+                            ? copy
+                            : copy.withObjects(
+                                    path.key() + copy.key(),
+                                    copy.savedObject() == null ? null : resolveObject(copy.savedObject())));
             candidatesByFile.put(
                     FileId.fromCopy(copy),
                     new ArrayList<>(SegmentFetcher.listReplicas(
@@ -108,7 +113,7 @@ final class LocationBackups {
                             copy.groupId(),
                             FileId.fromCopy(copy))));
         }
-        BackupRequest.Copied outcome = new BackupRequest.Copied(new HashMap<>(), new HashMap<>());
+        BackupRequest.Copied outcome = BackupRequest.Copied.createEmpty();
         for (int round = 0; round < MAX_COPY_ROUND_COUNT && !remainingCopies.isEmpty(); round++) {
             for (List<@Nullable Object> row : copySegments(List.copyOf(remainingCopies.values()), candidatesByFile)) {
                 FileId file = new FileId(getLong(row.get(0)), (int) getLong(row.get(1)), getLong(row.get(2)));
@@ -120,6 +125,9 @@ final class LocationBackups {
                     }
                 } else {
                     outcome.errorsByFile().remove(file);
+                    if (Boolean.TRUE.equals(row.get(6))) {
+                        outcome.copiedFiles().add(file);
+                    }
                     for (Object columnId : (List<?>) requireNonNull(row.get(5))) {
                         outcome.lackedColumnIds()
                                 .computeIfAbsent(file.tableId(), _ -> new HashSet<>())

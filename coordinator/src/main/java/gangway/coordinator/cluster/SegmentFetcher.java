@@ -6,6 +6,7 @@ import gangway.control.catalog.FileId;
 import gangway.control.catalog.PlacementGroup;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ReadChunk;
+import gangway.rpc.query.ReadFingerprints;
 import gangway.transport.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,12 @@ public final class SegmentFetcher {
         }
         String address = latest.getWorker(replicas.get(replicaIndex)).identity().address();
         return request.sendRequest(endpoint, NodeAddress.parse(address));
+    }
+
+    public CompletableFuture<ReadFingerprints.Fingerprints> fetchFingerprints(
+            Catalog latest, int workerIndex, List<FileId> files) {
+        String address = latest.getWorker(workerIndex).identity().address();
+        return new ReadFingerprints(files).sendRequest(endpoint, NodeAddress.parse(address));
     }
 
     /**

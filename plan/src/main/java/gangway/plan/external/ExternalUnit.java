@@ -32,7 +32,8 @@ public sealed interface ExternalUnit {
      * A segment that a backup copies or examines.
      *
      * @param groupId the placement group whose workers have the segment
-     * @param key the object to write, or null if the backup has the segment
+     * @param key the object to write unless {@code savedObject} has the segment, or null to examine only the columns
+     * @param savedObject an earlier copy with the same {@code fingerprint}, which may have been damaged since
      * @param defaultColumnIds the columns that have a missing value, of which the result names those that the segment lacks
      */
     record SegmentCopy(
@@ -41,7 +42,9 @@ public sealed interface ExternalUnit {
             int shard,
             long writeId,
             long byteCount,
+            long fingerprint,
             @Nullable String key,
+            @Nullable StoredObject savedObject,
             List<Integer> defaultColumnIds)
             implements ExternalUnit {
         @Override
@@ -49,8 +52,9 @@ public sealed interface ExternalUnit {
             return key == null ? 0 : byteCount;
         }
 
-        public SegmentCopy withKey(@Nullable String newKey) {
-            return new SegmentCopy(groupId, tableId, shard, writeId, byteCount, newKey, defaultColumnIds);
+        public SegmentCopy withObjects(@Nullable String newKey, @Nullable StoredObject newSavedObject) {
+            return new SegmentCopy(
+                    groupId, tableId, shard, writeId, byteCount, fingerprint, newKey, newSavedObject, defaultColumnIds);
         }
     }
 }

@@ -44,7 +44,7 @@ public sealed interface ExternalWork {
         }
     }
 
-    /** Emits a row for each segment: its table, shard and write, the worker, why it is unreadable or NULL, and the columns that it lacks. */
+    /** Emits a row for each segment: its table, shard and write, the worker, why it is unreadable or NULL, the columns that it lacks, and whether it was copied. */
     record CopySegments(Bucket bucket) implements ExternalWork {
         @Override
         public List<DataType> getOutputTypes() {
@@ -54,7 +54,8 @@ public sealed interface ExternalWork {
                     DataType.BIGINT,
                     DataType.BIGINT,
                     DataType.TEXT,
-                    DataType.ofArray(DataType.BIGINT));
+                    DataType.ofArray(DataType.BIGINT),
+                    DataType.BOOLEAN);
         }
     }
 }

@@ -3,6 +3,7 @@ package gangway.worker.external;
 import com.google.common.io.ByteSource;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.SqlException;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
@@ -10,6 +11,7 @@ import gangway.objectstore.ObjectStore;
 import gangway.objectstore.Transfers;
 import gangway.plan.external.ExternalUnit.SegmentCopy;
 import gangway.plan.external.ExternalWork;
+import gangway.plan.external.StoredObject;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
 import gangway.storage.UnreadableSegmentException;
@@ -23,7 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies this worker's segments and copies them to a backup. It reports an unreadable one, which another replica may have. */
+/** Verifies this worker's segments and copies those that a backup lacks or has with other bytes. It reports an unreadable one, which another replica may have. */
 final class SegmentUploader implements BatchSource {
     /** The upload of a larger segment is limited by its CPU time, and not by the store's latency. */
     private static final long MAX_SMALL_BYTES = 256 << 10;
@@ -71,6 +73,7 @@ final class SegmentUploader implements BatchSource {
     private List<@Nullable Object> copySegment(SegmentCopy copy) {
         SegmentId id = new SegmentId(copy.tableId(), copy.shard(), copy.writeId());
         String error = null;
+        boolean wasCopied = false;
         List<Long> lackedColumnIds = List.of();
         int permitCount = copy.countBytes() > MAX_SMALL_BYTES ? 1 : 0;
         try {
@@ -80,8 +83,12 @@ final class SegmentUploader implements BatchSource {
         }
         try {
             if (copy.key() != null) {
+                segments.requireFingerprint(id, copy.fingerprint());
                 segments.verifySegment(id);
-                store.writeObject(copy.key(), openContent(id), segments.getByteCount(id));
+                if (copy.savedObject() == null || !hasSegmentContent(copy.savedObject(), id)) {
+                    store.writeObject(copy.key(), openContent(id), segments.getByteCount(id));
+                    wasCopied = true;
+                }
             }
             lackedColumnIds = copy.defaultColumnIds().stream()
                     .filter(columnId -> segments.lacksColumn(id, columnId))
@@ -93,7 +100,23 @@ final class SegmentUploader implements BatchSource {
             threadPermits.release(permitCount);
         }
         return Arrays.asList(
-                copy.tableId(), (long) copy.shard(), copy.writeId(), (long) workerIndex, error, lackedColumnIds);
+                copy.tableId(),
+                (long) copy.shard(),
+                copy.writeId(),
+                (long) workerIndex,
+                error,
+                lackedColumnIds,
+                wasCopied);
+    }
+
+    /** A store that finds damage itself refuses the read. If it has failed altogether, so does the write that follows. */
+    private boolean hasSegmentContent(StoredObject object, SegmentId id) {
+        try {
+            return object.byteCount() == segments.getByteCount(id)
+                    && store.hasContent(object, (offset, length) -> segments.readBytes(id, offset, length));
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     private ByteSource openContent(SegmentId id) {

@@ -9,6 +9,7 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.LongRequests;
 import gangway.rpc.query.ReadChunk;
 import gangway.rpc.query.ReadChunk.Chunk;
+import gangway.rpc.query.ReadFingerprints;
 import gangway.rpc.query.VerifyFiles;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
@@ -19,6 +20,7 @@ import gangway.transport.NodeAddress;
 import gangway.worker.replica.SegmentLimit.WriteOrigin;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -100,6 +102,7 @@ public final class SegmentTransfer implements AutoCloseable {
         this.limit = limit;
         endpoint.onRequest(
                 ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), selectReadPool()));
+        endpoint.onBlockingRequest(ReadFingerprints.class, (_, request) -> readFingerprints(request.files()));
         endpoint.onRequest(
                 StoreSegments.class,
                 (_, request) -> storeSegments(request.segments(), request.origin())
@@ -339,6 +342,18 @@ public final class SegmentTransfer implements AutoCloseable {
         } catch (UnreadableSegmentException exception) {
             throw new SqlException(SqlState.IO_ERROR, exception.toString(), exception);
         }
+    }
+
+    private ReadFingerprints.Fingerprints readFingerprints(List<FileId> files) {
+        ReadFingerprints.Fingerprints reply = new ReadFingerprints.Fingerprints(new HashMap<>(), new HashMap<>());
+        for (FileId file : files) {
+            try {
+                reply.fingerprintsByFile().put(file, store.readFingerprint(ReplicaMaintenance.toSegmentId(file)));
+            } catch (UnreadableSegmentException exception) {
+                reply.errorsByFile().put(file, String.valueOf(exception.getMessage()));
+            }
+        }
+        return reply;
     }
 
     static ExecutorService createPool(String namePrefix) {
