@@ -10,6 +10,7 @@ import gangway.sql.syntax.FromItem.JoinKind;
 import gangway.sql.syntax.FromItem.JoinedTable;
 import gangway.sql.syntax.FromItem.TableReference;
 import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +58,12 @@ final class FromAnalyzer {
                         table.name().position(), () -> new TableAnalyzer(context, blockScope).analyzeReference(table));
             case FromItem.SampledTable(TableReference table, SqlExpression percentage) -> {
                 Source source = analyzeItem(table, lateralNames);
+                int position = percentage.position();
+                SqlExpression realPercentage = new SqlExpression.TypeCast(
+                        percentage, new TypeName("float4", List.of(), /* isArray= */ false, position), position);
                 Expression isSampled = new ExpressionAnalyzer(context, blockScope.withClause(Clause.WHERE))
-                        .analyzeExpression(SqlExpression.FunctionCall.of(
-                                "is_row_sampled", List.of(percentage), percentage.position()));
+                        .analyzeExpression(
+                                SqlExpression.FunctionCall.of("is_row_sampled", List.of(realPercentage), position));
                 yield new Source(new BoundItem.Sampled(source.item(), isSampled), source.namespace());
             }
             case DerivedTable table ->
