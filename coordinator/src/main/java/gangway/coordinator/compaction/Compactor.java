@@ -74,6 +74,9 @@ public final class Compactor implements AutoCloseable {
             executor.execute(() -> {
                 try {
                     runPass();
+                } catch (SqlException exception) {
+                    // The coordinator is stopping, or the managers do not answer. The tables stay pending.
+                    LOG.info("The compaction pass ended early: {}", exception.getMessage());
                 } finally {
                     isPassRunning.set(false);
                 }
@@ -88,7 +91,6 @@ public final class Compactor implements AutoCloseable {
 
     /** A table stays pending on every coordinator until it needs nothing, so that the loss of its owner loses no work. */
     private void runPass() {
-
         boolean hasBacklog = true;
         while (hasBacklog) {
             hasBacklog = false;
