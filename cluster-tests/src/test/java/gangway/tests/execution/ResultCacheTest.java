@@ -307,7 +307,8 @@ class ResultCacheTest {
             waitUntilAsserted(
                     () -> assertThat(sendHttp("GET", path, "").get("state").asString())
                             .isEqualTo("succeeded"));
-            assertThat(sendHttp("GET", path, "").get("cache_hit").asBoolean()).isEqualTo(name.equals("second_name"));
+            assertThat(sendHttp("GET", path, "").get("cache_hit"))
+                    .hasToString(String.valueOf(name.equals("second_name")));
             assertThat(sendHttp("GET", path + "/result", "").toString()).contains(name, "100");
         }
     }

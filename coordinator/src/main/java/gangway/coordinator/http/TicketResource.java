@@ -209,6 +209,7 @@ final class TicketResource {
                     fields.put(
                             field.name(),
                             Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+                case Boolean flag -> fields.put(field.name(), flag);
                 case Double fraction -> fields.put(field.name(), fraction);
                 case Number number -> fields.put(field.name(), number.longValue());
                 case Object text -> fields.put(field.name(), text.toString());
