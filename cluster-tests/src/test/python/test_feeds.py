@@ -145,4 +145,4 @@ def test_psql_and_pg_dump_show_constraints(schema: str) -> None:
         assert text in description
     for text in ["PRIMARY KEY (id)", "CHECK (depth > 0)", f"REFERENCES {schema}.ports(id) NOT ENFORCED"]:
         assert text in dump
-    assert "UNIQUE" not in dump
+    assert dump.count("UNIQUE") == dump.count("UNIQUE (port_id) NOT ENFORCED") == 1

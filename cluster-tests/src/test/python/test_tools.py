@@ -84,12 +84,21 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
     assert numbers == [(1, 5), (2, 7)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_dump has no form for a key that is not enforced")
 def test_schema_dump_has_keys_that_are_not_enforced(connection, schema):
-    connection.execute("CREATE TABLE lanes (id int PRIMARY KEY NOT ENFORCED)")
-
+    connection.execute("""
+        CREATE TABLE lanes (id int PRIMARY KEY NOT ENFORCED, "It's" text, code text UNIQUE, UNIQUE ("It's", id) NOT ENFORCED);
+        CREATE TABLE legs (lane_id int REFERENCES lanes NOT ENFORCED)
+    """)
+    query = f"SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = '{schema}'::regnamespace ORDER BY 1"
+    expected_constraints = connection.execute(query).fetchall()
     command = [Path(sys.executable).with_name("pg_dump"), "--schema-only", "--schema", schema]
-    assert "PRIMARY KEY" in subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    dump = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    connection.execute(f"DROP SCHEMA {schema} CASCADE")
+    run_psql(dump)
+
+    assert len(expected_constraints) == 4
+    assert connection.execute(query).fetchall() == expected_constraints
 
 
 def test_schema_dump_omits_the_system_tables(connection, schema):

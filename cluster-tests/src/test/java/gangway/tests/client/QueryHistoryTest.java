@@ -3,11 +3,13 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.PostgresServer;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -110,9 +112,6 @@ final class QueryHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The analysis of a past read is denied before its tables are noted",
-            withExceptions = AssertionError.class)
     void deniedPastReadListsItsTable() throws SQLException {
         sales.assertError("42501", "SELECT id AS past_marker FROM ledger.charges FOR SYSTEM_TIME AS OF now()");
         assertHistory(sales, "past_marker", "tables_read", "{ledger.charges}");
@@ -225,6 +224,88 @@ final class QueryHistoryTest {
         }
         finance.execute("COMMIT");
         assertHistory(finance, "batched", "statement_count, row_count, ticket_id IS NULL", "500|500|f");
+    }
+
+    @Test
+    void pipelineOfUpsertsHasEachText() throws SQLException {
+        finance.execute("CREATE TABLE ledger.rates (id int PRIMARY KEY, rate int)");
+        String upsert =
+                "INSERT INTO ledger.rates VALUES (%s, 0) ON CONFLICT (id) DO UPDATE SET rate = 1 /* literals */";
+        try (Statement statement = finance.connection().createStatement()) {
+            for (int id : List.of(1, 2, 3, 3)) {
+                statement.addBatch(upsert.formatted(id));
+            }
+            statement.executeBatch();
+        }
+        assertHistory(
+                finance,
+                "literals",
+                "sql, state, statement_count",
+                upsert.formatted(1) + "|succeeded|1",
+                upsert.formatted(2) + "|succeeded|1",
+                upsert.formatted(3) + "|succeeded|2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each run of a batch has a record of its own", withExceptions = AssertionError.class)
+    void pipelineThatRunsAgainInPartsRecordsEachStatementOnce() throws SQLException {
+        finance.execute(
+                "CREATE TABLE ledger.stock (id int PRIMARY KEY, n int CHECK (n < 2))",
+                "INSERT INTO ledger.stock VALUES (3, 1)");
+        try (PreparedStatement upsert = finance.connection()
+                .prepareStatement(
+                        "INSERT INTO ledger.stock VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET n = stock.n + 1 /* halved */")) {
+            for (int id = 0; id < 4; id++) {
+                upsert.setInt(1, id);
+                upsert.addBatch();
+            }
+            SqlClient.assertSqlState("23514", upsert::executeBatch);
+        }
+        assertHistory(finance, "no_statement_has_this", "sql");
+        finance.assertRows(
+                "SELECT sum(statement_count) FROM gangway.query_history WHERE sql LIKE 'INSERT%halved%'", "4");
+    }
+
+    @Test
+    void ticketWithARequestIdHasTheTextAsItWasSent() throws SQLException {
+        String create = "/* tagged */ CREATE TABLE ledger.requested AS SELECT * FROM ledger.large";
+        try (SqlClient client = connect(0, "finance")) {
+            client.execute("SET gangway.request_id = 'tagged'", create);
+        }
+        admin.assertRows("SELECT sql FROM gangway.tickets WHERE request_id = 'tagged'", create);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the details of the query history have the text as it was sent",
+            withExceptions = AssertionError.class)
+    void ticketHasTheTextAsItWasSentWithoutTheHistory() throws Exception {
+        try (TestCluster other = TestCluster.startWithEnvironment(
+                Map.of("GANGWAY_QUERY_HISTORY_RETENTION", "0"), "--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            String create = "/* tagged */ CREATE TABLE t AS SELECT n FROM generate_series(1, 100000) n";
+            other.executeSql(create);
+            assertThat(other.queryRows("SELECT sql FROM gangway.tickets")).contains(create);
+        }
+    }
+
+    @Test
+    void schemaDumpOmitsTheGrantsOnTheHistory() throws SQLException {
+        admin.execute("CREATE ROLE auditors", "GRANT SELECT ON gangway.stored_statements TO auditors");
+        String dump = GangwayCommand.runProcess(new ProcessBuilder(
+                        PostgresServer.findProgramDirectory().resolve("pg_dump").toString(),
+                        "--schema-only",
+                        "--table=ledger.charges",
+                        formatUrl(cluster)))
+                .requireSuccess();
+
+        assertThat(dump).contains("CREATE TABLE ledger.charges").doesNotContain("gangway");
+        admin.assertRows(
+                "SELECT relacl::text LIKE '%auditors=r/%' FROM pg_class WHERE relname = 'stored_statements'", "t");
+    }
+
+    private static String formatUrl(TestCluster target) {
+        return "postgresql://admin@127.0.0.1:%s/gangway"
+                .formatted(target.getNode("coordinator-0").sqlPort());
     }
 
     @Test

@@ -194,9 +194,9 @@ public record QueryRequest(
                 newDetails != null && newDetails.sql().equals(sql) ? newDetails.withSql("") : newDetails);
     }
 
-    /** Returns the statement as its client sent it. With a request id it returns {@link #sql}, which a repeat is compared with. */
+    /** Returns the statement as its client sent it, if the query history records it. */
     public String getDisplayedSql() {
-        return details == null || details.sql().isEmpty() || requestId != null ? sql : details.sql();
+        return details == null || details.sql().isEmpty() ? sql : details.sql();
     }
 
     public @Nullable RequestKey findRequestKey() {

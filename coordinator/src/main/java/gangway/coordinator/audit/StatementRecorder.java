@@ -12,10 +12,11 @@ import gangway.control.audit.StatementReport;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
-import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Settings;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
@@ -36,19 +37,33 @@ import org.jspecify.annotations.Nullable;
  * Reports each statement of one session once, however many tickets it has. A statement is current until the next one starts or its
  * request ends. One that changes something is then held until its transaction ends, and its report travels in the commit.
  *
- * <p>The session's thread makes all calls but {@link #noteQuery}, which a grant may make while that thread waits.
+ * <p>The session's thread makes all calls but {@link #noteQuery} and {@link #noteReadRelation}, which a grant may make while that thread waits.
  */
 public final class StatementRecorder {
-    /** From this number of held statements, buffered inserts share a record even if their texts differ. */
-    private static final int MAX_SEPARATE_INSERT_COUNT = 32;
+    /** From this number of held statements, those of a batch share a record even if their texts differ. */
+    public static final int MAX_SEPARATE_TEXT_COUNT = 32;
 
     private static final long MAX_UNCOUNTED_BYTES = 256 << 10;
     private static final String INSERT_TAG_PREFIX = "INSERT 0 ";
     private static final SqlError ROLLED_BACK =
             new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back");
 
+    /** What a recorder needs to know of its session. */
+    public interface Source {
+        SessionMemory getMemory();
+
+        Settings getSettings();
+
+        Identity getLatestIdentity();
+
+        int getProcessId();
+
+        /** Returns the innermost savepoint of the current transaction. */
+        long getSavepointId();
+    }
+
     private final AuditReporter reporter;
-    private final SessionState session;
+    private final Source session;
     private final @Nullable InetAddress clientAddress;
     private final List<RecordedStatement> heldStatements = new ArrayList<>();
 
@@ -61,7 +76,7 @@ public final class StatementRecorder {
     private long heldBytes;
 
     /** The recorder does nothing if {@code clientAddress} is null. */
-    public StatementRecorder(AuditReporter reporter, SessionState session, @Nullable InetAddress clientAddress) {
+    public StatementRecorder(AuditReporter reporter, Source session, @Nullable InetAddress clientAddress) {
         this.reporter = reporter;
         this.session = session;
         allocation = session.getMemory().openAllocation();
@@ -72,11 +87,7 @@ public final class StatementRecorder {
     public void startStatement(String sql, boolean isParsed) {
         if (clientAddress != null) {
             finishStatement();
-            current = new RecordedStatement(
-                    reporter.allocateKey(),
-                    sql,
-                    isParsed,
-                    session.getTransaction().getSavepointId());
+            current = new RecordedStatement(reporter.allocateKey(), sql, isParsed, session.getSavepointId());
         }
     }
 
@@ -115,6 +126,15 @@ public final class StatementRecorder {
             synchronized (statement) {
                 statement.tablesRead.addAll(listTablesRead(view, query));
                 statement.tablesWritten.addAll(listTablesWritten(query));
+            }
+        }
+    }
+
+    public void noteReadRelation(QualifiedName name) {
+        RecordedStatement statement = current;
+        if (statement != null) {
+            synchronized (statement) {
+                statement.tablesRead.add(name.toString());
             }
         }
     }
@@ -277,7 +297,7 @@ public final class StatementRecorder {
                 && batch.savepointId == insert.savepointId
                 && Objects.equals(batch.identity, insert.identity)
                 && batch.tablesRead.equals(insert.tablesRead)
-                && (heldStatements.size() >= MAX_SEPARATE_INSERT_COUNT || batch.sql.equals(insert.sql))) {
+                && (heldStatements.size() >= MAX_SEPARATE_TEXT_COUNT || batch.sql.equals(insert.sql))) {
             batch.statementCount += insert.statementCount;
             batch.bufferedRowCount = requireNonNull(batch.bufferedRowCount) + rowCount;
         } else {
@@ -312,12 +332,12 @@ public final class StatementRecorder {
         if (statement != null && statement.isTransactional) {
             finishStatement();
         }
-        rollBack(isWholeTransaction ? 0 : session.getTransaction().getSavepointId(), ROLLED_BACK);
+        rollBack(isWholeTransaction ? 0 : session.getSavepointId(), ROLLED_BACK);
     }
 
     private void rollBack(SqlError cause) {
         // The message of another statement's failure is not for this record.
-        rollBack(session.getTransaction().getSavepointId(), new SqlError(cause.state(), "the commit has failed"));
+        rollBack(session.getSavepointId(), new SqlError(cause.state(), "the commit has failed"));
     }
 
     private void rollBack(long firstSavepointId, SqlError commitError) {

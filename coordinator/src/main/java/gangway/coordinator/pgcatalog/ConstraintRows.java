@@ -104,6 +104,17 @@ final class ConstraintRows {
                 : null;
     }
 
+    /** Returns the clauses that declare the keys of {@code table} which pg_dump omits. */
+    static List<String> formatUnenforcedKeys(RelationEntry owner, TableDefinition table) {
+        return table.constraints().stream()
+                .filter(constraint -> constraint instanceof TableConstraint.Key && !constraint.isEnforced())
+                .map(key -> "CONSTRAINT %s %s"
+                        .formatted(
+                                Identifiers.quoteIfNeeded(key.name()),
+                                new ConstraintEntry(owner, table, key, null).formatDefinition(_ -> "")))
+                .toList();
+    }
+
     static Stream<CatalogRow> listConstraints(CatalogObjects objects) {
         return listEntries(objects, objects.listRelations("conrelid"))
                 .filter(entry -> !entry.hasKind(TableConstraint.KeyKind.UNIQUE_INDEX))

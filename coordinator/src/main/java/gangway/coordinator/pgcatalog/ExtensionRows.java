@@ -1,6 +1,7 @@
 package gangway.coordinator.pgcatalog;
 
 import gangway.control.catalog.User;
+import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.system.SystemTables;
 import java.util.stream.Stream;
@@ -28,6 +29,19 @@ final class ExtensionRows {
                                 objects.getCatalog().getRelationIdsInSchema(SystemTables.SCHEMA_NAME).values().stream()
                                         .map(Oids::getRelationOid))
                         .map(oid -> describeMember(objects, "pg_class", oid)));
+    }
+
+    /** pg_dump exports a member's privileges unless they equal these, even for a dump of one other table. */
+    static Stream<CatalogRow> listInitialPrivileges(CatalogObjects objects) {
+        return objects.getCatalog().getRelationIdsInSchema(SystemTables.SCHEMA_NAME).values().stream()
+                .flatMap(relationId -> Stream.ofNullable(objects.findPackedRelation(Oids.getRelationOid(relationId))))
+                .flatMap(entry -> Stream.ofNullable(RelationRows.formatAccessList(
+                                entry.attributes(), DefaultPrivileges.STANDARD_TABLE_PRIVILEGES))
+                        .map(accessList -> new CatalogRow()
+                                .set("objoid", entry.oid())
+                                .set("classoid", objects.getSystemTableOid("pg_class"))
+                                .set("privtype", "e")
+                                .set("initprivs", accessList)));
     }
 
     private static CatalogRow describeMember(CatalogObjects objects, String catalogName, int oid) {

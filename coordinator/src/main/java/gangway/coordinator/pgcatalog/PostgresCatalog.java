@@ -122,6 +122,7 @@ public final class PostgresCatalog {
                         RelationRows.listDependencies(objects),
                         SequenceRows.listDependencies(objects),
                         ExtensionRows.listMembers(objects));
+            case "pg_init_privs" -> ExtensionRows.listInitialPrivileges(objects);
             case "pg_extension" -> ExtensionRows.listExtensions();
             case "pg_tables" -> RelationRows.listTables(objects);
             case "pg_views" -> RelationRows.listViews(objects);

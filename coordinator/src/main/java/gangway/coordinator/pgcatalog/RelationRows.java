@@ -95,7 +95,7 @@ final class RelationRows {
                         .set(
                                 "reloptions",
                                 columnNames.contains("reloptions") && entry.relation() instanceof TableDefinition table
-                                        ? formatOptions(table)
+                                        ? formatOptions(entry, table)
                                         : null));
     }
 
@@ -295,7 +295,7 @@ final class RelationRows {
                                         : null));
     }
 
-    private static List<String> formatOptions(TableDefinition table) {
+    private static List<String> formatOptions(RelationEntry entry, TableDefinition table) {
         List<String> options = new ArrayList<>(formatDistribution(table));
         if (!table.clusterKeys().isEmpty()) {
             options.add(table.clusterKeys().stream()
@@ -308,6 +308,10 @@ final class RelationRows {
                                 : "date_trunc('%s',%s)".formatted(key.truncationUnit(), name);
                     })
                     .collect(Collectors.joining(",", "cluster_by=", "")));
+        }
+        List<String> keys = ConstraintRows.formatUnenforcedKeys(entry, table);
+        if (!keys.isEmpty()) {
+            options.add("constraints=" + String.join(", ", keys));
         }
         return options;
     }
@@ -341,7 +345,7 @@ final class RelationRows {
     }
 
     /** Returns null if the owner has all of {@code privileges}, and no other team has any. */
-    private static @Nullable List<String> formatAccessList(ObjectAttributes attributes, Set<Privilege> privileges) {
+    static @Nullable List<String> formatAccessList(ObjectAttributes attributes, Set<Privilege> privileges) {
         Map<String, Set<Privilege>> holders = DefaultPrivileges.listHolders(attributes, privileges);
         return holders.equals(Map.of(attributes.owner(), privileges)) ? null : formatItems(holders, attributes.owner());
     }

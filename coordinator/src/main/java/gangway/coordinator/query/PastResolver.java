@@ -76,6 +76,18 @@ public record PastResolver(
 
     @Override
     public @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+        try {
+            return resolvePastTable(name, point);
+        } catch (SqlException exception) {
+            // The denial ends the analysis, which would have listed the table.
+            if (exception.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+                session.getRecorder().noteReadRelation(name);
+            }
+            throw exception;
+        }
+    }
+
+    private @Nullable PastTable resolvePastTable(QualifiedName name, ReadPoint point) {
         Relation relation = view.findRelation(name);
         return switch (point) {
             case ReadPoint.Snapshot snapshot -> findInSnapshot(name, relation, snapshot);

@@ -13,8 +13,10 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.planner.PreparedQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,15 +129,22 @@ public final class StatementBatch implements AutoCloseable {
         }
     }
 
-    /** Gives the query history one record for each shape of statement, with the text of the first. */
+    /** Gives the query history one record for each text. If there are many, it has one for each shape, with the text of the first. */
     private void recordStatements(List<Portal> range, List<StatementResult> rangeResults) {
-        IdentityHashMap<Object, List<Integer>> indexesByShape = new IdentityHashMap<>();
+        boolean hasFewTexts = range.stream()
+                        .map(portal -> portal.getStatement().sentSql())
+                        .distinct()
+                        .limit(StatementRecorder.MAX_SEPARATE_TEXT_COUNT + 1)
+                        .count()
+                <= StatementRecorder.MAX_SEPARATE_TEXT_COUNT;
+        Map<Object, List<Integer>> indexesByKey = hasFewTexts ? new HashMap<>() : new IdentityHashMap<>();
         List<List<Integer>> groups = new ArrayList<>();
         for (int index = 0; index < range.size(); index++) {
-            PreparedQuery.WriteTarget target = requireNonNull(
-                    range.get(index).getStatement().requireQuery().prepared().findWriteTarget());
-            indexesByShape
-                    .computeIfAbsent(target.rowLogic(), _ -> {
+            PreparedStatement statement = range.get(index).getStatement();
+            PreparedQuery.WriteTarget target =
+                    requireNonNull(statement.requireQuery().prepared().findWriteTarget());
+            indexesByKey
+                    .computeIfAbsent(hasFewTexts ? statement.sentSql() : target.rowLogic(), _ -> {
                         groups.add(new ArrayList<>());
                         return groups.getLast();
                     })

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's user, settings, transaction and current statement. */
-public final class SessionState {
+public final class SessionState implements StatementRecorder.Source {
     private static final SqlError STATEMENT_TIMEOUT =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
     private static final SqlError IDLE_TIMEOUT = new SqlError(
@@ -95,6 +95,12 @@ public final class SessionState {
         return services;
     }
 
+    @Override
+    public long getSavepointId() {
+        return getTransaction().getSavepointId();
+    }
+
+    @Override
     public int getProcessId() {
         return processId;
     }
@@ -107,6 +113,7 @@ public final class SessionState {
         return cancellation;
     }
 
+    @Override
     public SessionMemory getMemory() {
         return memory;
     }
@@ -120,6 +127,7 @@ public final class SessionState {
     }
 
     /** Thread-safe. */
+    @Override
     public Settings getSettings() {
         return transaction.getSettings();
     }
@@ -129,6 +137,7 @@ public final class SessionState {
     }
 
     /** Returns the identity under which the latest statement ran. Thread-safe. */
+    @Override
     public Identity getLatestIdentity() {
         return latestIdentity;
     }

@@ -76,16 +76,18 @@ public final class ClusterReader {
 
     /** Returns whether {@code ticket}, which has the request id of the detached {@code request}, has its statement and snapshot too. */
     public boolean hasSameStatement(Ticket ticket, QueryRequest request) {
-        String sql = ticket.sql();
-        boolean hasText = !sql.isEmpty() && !ticket.isErased();
-        if (hasText && !sql.equals(request.sql()) && !request.sql().regionMatches(0, sql, 0, MIN_RETAINED_SQL_LENGTH)) {
-            return false;
-        }
         long hash = readState(
                         new ReadRequest.GetStatementHash(requireNonNull(request.findRequestKey()), ticket.ticketId()),
                         ReadResult.StatementHash.class)
                 .hash();
-        return hash == 0 || hash == request.hashStatement();
+        if (hash != 0) {
+            return hash == request.hashStatement();
+        }
+        String sql = ticket.sql();
+        return sql.isEmpty()
+                || ticket.isErased()
+                || sql.equals(request.sql())
+                || request.sql().regionMatches(0, sql, 0, MIN_RETAINED_SQL_LENGTH);
     }
 
     public boolean isRequestCommitted(RequestKey key) {

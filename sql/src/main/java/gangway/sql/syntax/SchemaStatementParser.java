@@ -163,8 +163,38 @@ final class SchemaStatementParser {
             }
         } while (tokens.accept(","));
         tokens.expect(")");
+        TableLayout layout = parseLayout();
+        List<Option> otherOptions = new ArrayList<>();
+        for (Option option : layout.options()) {
+            if (option.name().equals("constraints")) {
+                constraints.addAll(parseConstraintsOption(option));
+            } else {
+                otherOptions.add(option);
+            }
+        }
         return new CreateTable(
-                name, isTemporary, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parseLayout());
+                name,
+                isTemporary,
+                ifNotExists,
+                List.copyOf(columns),
+                List.copyOf(constraints),
+                new TableLayout(
+                        List.copyOf(otherOptions),
+                        layout.dropsOnCommit(),
+                        layout.distributionColumns(),
+                        layout.isReplicated(),
+                        layout.clusterItems()));
+    }
+
+    /** pg_dump has no form for a key that is not enforced, so {@code pg_class.reloptions} has such keys in this option. */
+    private static List<Constraint> parseConstraintsOption(Option option) {
+        TokenCursor optionTokens = new TokenCursor(option.requireValue());
+        TableElementParser parser = new SchemaStatementParser(optionTokens, new QueryParser(optionTokens)).elements;
+        List<Constraint> constraints = optionTokens.parseList(parser::parseTableConstraint);
+        if (optionTokens.peek().kind() != Token.Kind.END) {
+            throw optionTokens.createSyntaxError();
+        }
+        return constraints;
     }
 
     private CreateTableAs parseCreateTableAs(ObjectName name, boolean isTemporary, boolean ifNotExists) {
