@@ -61,6 +61,11 @@ public final class RetryPolicy {
     /** Set while the attempt of a lost ticket is being stopped. */
     private @Nullable SqlError ticketLoss;
 
+    /** The errors of the latest attempt whose worker's own disk failed, and of the latest that found too few replicas. */
+    private @Nullable SqlError diskFault;
+
+    private @Nullable SqlError undurableWrite;
+
     private int attempt;
     private int uncountedAttemptCount;
     private int longLossCount;
@@ -174,6 +179,11 @@ public final class RetryPolicy {
             // Like a conflict at its commit, since no session repeats the statement.
             uncountedAttemptCount++;
         }
+        if (failure instanceof FailureCause.DiskFault) {
+            diskFault = failure.error();
+        } else if (failure != null && failure.error().kind() == ErrorKind.UNDURABLE_WRITE) {
+            undurableWrite = failure.error();
+        }
         if (failure instanceof FailureCause.NodeLoss) {
             transientLosses.onAttemptLost();
         }
@@ -190,7 +200,11 @@ public final class RetryPolicy {
 
     /** Returns the outcome that requeues the ticket, or that fails it with {@code error} if no attempt is left. */
     Outcome createRetry(@Nullable Demand demand, SqlError error) {
-        return hasAttemptLeft() ? new Outcome.Retry(demand, error) : new Outcome.Failed(error);
+        if (hasAttemptLeft()) {
+            return new Outcome.Retry(demand, error);
+        }
+        // The last attempt may run on one of the failed disks, but only another writer names them all.
+        return new Outcome.Failed(undurableWrite != null && error.equals(diskFault) ? undurableWrite : error);
     }
 
     /** Like {@link #createRetry}, for a grant under which nothing ran. It does not count as an attempt. */

@@ -59,6 +59,20 @@ final class RetryPolicyTest {
     }
 
     @Test
+    void reportsAllFailedDisksAlthoughTheLastAttemptRanOnOneOfThem() {
+        SqlError undurable = new SqlError(SqlState.SERIALIZATION_FAILURE, "the disks of two workers failed")
+                .withKind(ErrorKind.UNDURABLE_WRITE);
+        FailureCause diskFault = new FailureCause.DiskFault(new SqlError(SqlState.DISK_FULL, "one disk is full"), 1);
+        for (int attempt = 1; attempt <= TicketRegistry.MAX_ATTEMPT_COUNT; attempt++) {
+            startAttempt();
+            assertThat(policy.onAttemptEnded(attempt % 2 == 0 ? diskFault : new FailureCause.WriteConflict(undurable)))
+                    .isInstanceOf(RetryPolicy.Requeue.class);
+        }
+
+        assertThat(policy.createRetry(null, diskFault.error())).isEqualTo(new Outcome.Failed(undurable));
+    }
+
+    @Test
     void cancellationOverridesASuccessThatCrossedIt() {
         startAttempt();
 
