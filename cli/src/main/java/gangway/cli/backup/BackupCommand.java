@@ -201,7 +201,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    private static BackupManifest fetchManifest(BackupClient client) throws SQLException {
+    static BackupManifest fetchManifest(BackupClient client) throws SQLException {
         List<BackupManifest> parts = new ArrayList<>();
         int objectCount = 0;
         do {

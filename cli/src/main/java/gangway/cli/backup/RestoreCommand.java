@@ -60,6 +60,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--skip-snapshots", description = "Omits the tables of named snapshots.")
     boolean skipsSnapshots;
 
+    @Option(names = "--skip-query-history", description = "Omits the query and login history.")
+    boolean skipsQueryHistory;
+
     @ArgGroup(exclusive = false)
     @Nullable
     TableSelection selection;
@@ -102,13 +105,19 @@ public final class RestoreCommand implements Callable<Integer> {
         Map<FileId, StoredObject> objects = repository.findSegments(manifest);
         client.executeSql("SET idle_in_transaction_session_timeout = 0");
         connection.setAutoCommit(false);
+        QueryHistoryRestore history = new QueryHistoryRestore(client, repository, manifest, objects);
         if (selection == null) {
-            restoreEverything(client, repository, version, manifest, objects);
+            restoreEverything(client, repository, version, manifest, objects, history);
             System.out.println("Restored version " + BackupCommand.describeVersion(version, manifest));
             return;
         }
         BackupTable table = selection.findTable(manifest);
         QualifiedName name = selection.getNewName(table);
+        if (QueryHistoryRestore.isHistoryTable(table)
+                && name.equals(table.definition().name())) {
+            history.mergeTable(table);
+            return;
+        }
         client.callFunction(
                 "gangway_import_table(?, ?, ?, ?)", encodeDefinition(table), table.getId(), name.schema(), name.name());
         List<SavedShard> shards = repository.findIntactShards(table, objects);
@@ -141,13 +150,19 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private static void restoreEverything(
+    private void restoreEverything(
             BackupClient client,
             BackupRepository repository,
             int version,
-            BackupManifest manifest,
-            Map<FileId, StoredObject> objects)
+            BackupManifest wholeManifest,
+            Map<FileId, StoredObject> objects,
+            QueryHistoryRestore history)
             throws IOException, SQLException {
+        BackupManifest manifest = wholeManifest.withTables(wholeManifest.tables().stream()
+                .filter(table -> !QueryHistoryRestore.isHistoryTable(table))
+                .toList());
+        // A restored view may read the history, whose tables this creates.
+        boolean recordsHistory = history.isRecordedByTarget();
         requireUnusedTeamNames(client, manifest.findDroppedTeams());
         // This finds a conflict before any row is loaded.
         importDefinitions(client, manifest);
@@ -176,6 +191,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     .formatted(isView ? "MATERIALIZED VIEW" : "TABLE", Identifiers.quoteName(name)));
         }
         client.connection().commit();
+        List<QualifiedName> omittedHistoryNames = skipsQueryHistory ? List.of() : history.mergeTables(recordsHistory);
         List<String> omissions = new ArrayList<>();
         if (!damagedNames.isEmpty()) {
             omissions.add("the damaged tables " + damagedNames);
@@ -183,9 +199,15 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!oversizedNames.isEmpty()) {
             omissions.add("the tables %s that need more memory".formatted(oversizedNames));
         }
+        List<String> exceptions = new ArrayList<>();
         if (!omissions.isEmpty()) {
-            throw new IOException("everything was restored except %s and the views that read them"
-                    .formatted(String.join(", ", omissions)));
+            exceptions.add(String.join(", ", omissions) + " and the views that read them");
+        }
+        if (!omittedHistoryNames.isEmpty()) {
+            exceptions.add("the history in %s, which --table can add later".formatted(omittedHistoryNames));
+        }
+        if (!exceptions.isEmpty()) {
+            throw new IOException("everything was restored except " + String.join(", and ", exceptions));
         }
     }
 
@@ -224,7 +246,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private static void restoreRows(BackupStore store, BackupTable table, List<SavedShard> shards, QualifiedName target)
+    static void restoreRows(BackupStore store, BackupTable table, List<SavedShard> shards, QualifiedName target)
             throws SQLException {
         QualifiedName name = table.definition().name();
         long rowCount = store.loadTable(table, shards, target);
@@ -255,7 +277,7 @@ public final class RestoreCommand implements Callable<Integer> {
         return notes;
     }
 
-    private static String encodeDefinition(BackupTable table) {
+    static String encodeDefinition(BackupTable table) {
         return encodeManifest(BackupManifest.fromTable(table.withoutSegments()));
     }
 

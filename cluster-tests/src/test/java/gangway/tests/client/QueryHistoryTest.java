@@ -6,7 +6,6 @@ import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PostgresServer;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -18,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the query history, the login history and the usage contain, and who sees it. */
@@ -396,7 +394,7 @@ final class QueryHistoryTest {
     }
 
     @Test
-    void snapshotsAndBackupsOmitTheHistory(@TempDir Path directory) throws Exception {
+    void snapshotsOmitTheHistory() throws SQLException {
         admin.execute("CREATE SNAPSHOT everything");
         admin.assertRows(
                 "SELECT table_count - (SELECT count(*) FROM pg_tables WHERE schemaname IN ('public', 'ledger')) FROM gangway.snapshots",
@@ -407,23 +405,6 @@ final class QueryHistoryTest {
                     "SELECT row_count FROM gangway.query_history WHERE sql = 'TABLE ledger.large /* frozen */'", "10");
         }
         admin.execute("DROP SNAPSHOT everything");
-        String url = "postgresql://admin@127.0.0.1:%s/gangway"
-                .formatted(cluster.getNode("coordinator-0").sqlPort());
-        GangwayCommand.runGangway("backup", "--url", url, "--directory", directory.resolve("backup"))
-                .requireSuccess();
-        try (TestCluster target = TestCluster.startWithEnvironment(
-                TestCluster.WITH_QUERY_HISTORY, "--managers", 1, "--coordinators", 1, "--workers", 1)) {
-            target.executeSql("TABLE gangway.query_history");
-            GangwayCommand.runGangway(
-                            "restore",
-                            "--url",
-                            "postgresql://admin@127.0.0.1:%s/gangway"
-                                    .formatted(target.getNode("coordinator-0").sqlPort()),
-                            "--directory",
-                            directory.resolve("backup"))
-                    .requireSuccess();
-            assertThat(target.queryRows("SELECT count(*) FROM ledger.large")).containsExactly("10");
-        }
     }
 
     @Test

@@ -43,7 +43,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the catalog, without workers, temporary schemas and the query history. Stored as: format version, CRC-32C, record.
+ * One version of the catalog, without workers, temporary schemas and the views of the query history. Stored as: format version, CRC-32C, record.
  *
  * @param origin null in backups of 0.5.0 and earlier
  * @param contents null in backups of 0.5.0 and earlier, and in the parts that travel to and from a coordinator
@@ -142,8 +142,8 @@ public record BackupManifest(
                 build(builder -> {
                     builder.schemas.putAll(Maps.filterKeys(schemas, BackupManifest::isSavedSchema));
                     tables.values().stream()
-                            .filter(table ->
-                                    isSavedSchema(table.definition().name().schema()))
+                            .filter(table -> !CatalogView.isTemporarySchema(
+                                    table.definition().name().schema()))
                             .map(table -> BackupTable.fromTable(
                                     table, catalog.history().getHistory(table)))
                             .forEach(builder.tables::add);
