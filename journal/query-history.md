@@ -54,8 +54,8 @@ With 4.5 million rows, a search for a text took 78 ms, the latest 200 rows 24 ms
 - "Existing tests will not notice." With the history on, those that list all shards, search the workers' files for a deleted literal, or expect `CREATE TABLE AS` to show as `INSERT` failed.
   `gangway.shards` now omits the history's healthy replicas, and most cluster tests run without it.
 
+The [limit of each team](query-history-limit.md) and the [backup](query-history-backup.md) came later.
+
 ## Open
 
-- A team's statements have no quota of disk space. Only the outbox limits their rate.
-- Backups omit the history. A restore would have to merge it with the history of the cluster that restores.
 - An administrator can delete rows.

@@ -497,6 +497,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [A forced recovery did not start with outdated `--managers`](recovery-with-outdated-manager-options.md)
 - [The query history omitted prepared statements, and kept some secrets](history-of-execute-and-of-failed-secrets.md)
 - [One team could fill every disk with query history](query-history-fills-the-disks.md)
+- [A refused write named only one of two failed disks](last-attempt-names-one-disk.md)
 - [A refresh gave one user's privileges to the whole team](refresh-with-personal-privileges.md)
 - [No team could create a view of its query history](view-of-the-query-history.md)
 - [Two open transactions made a third team's lookups fail](open-transactions-fill-the-history-outbox.md)

@@ -15,16 +15,8 @@ The outbox limited only the rows that were not yet stored. The stored ones belon
 
 ## Fix
 
-`AuditSpace` counts what each team has added lately. While a worker is below its reserve and the history is a large part of the data, the teams with more than a quarter are refused.
-
-Three other designs were rejected without being built:
-
-- Deleting the largest team's oldest rows lets a team erase its history with a flood.
-- Cutting texts after a budget hides statements, and short rows still grow without a bound.
-- Charging `storage_limit` stops a team whose limit is 0 at its first read, and no team can delete history to make room.
-
-A team can still take the space down to the reserve, so the others' large writes can fail until an administrator deletes its rows.
+Each team has a [limit](../query-history-limit.md) that follows from the workers' disks. A first fix refused the team only once a worker was below its reserve, when the others' large writes already failed.
 
 ## Test
 
-`StorageProtocolTest.shortageOfSpaceRefusesOnlyTheTeamThatFillsTheQueryHistory`
+`QueryHistorySpaceTest.floodIsRefusedWhileOtherTeamsStillHaveSpace`

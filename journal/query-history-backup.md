@@ -1,0 +1,26 @@
+# The query history in backups
+
+## Problem
+
+Backups omitted the history, so a restore lost an audit trail that nobody can recompute. Its tables cannot be restored like others: the target has its own
+history by then, which at least records the restore, and a row names its team and user by ids that a restore changes.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Restore the tables under another name, like a snapshot's copies | Teams would not see their rows, and neither the retention nor `ERASE TICKETS` would reach them. |
+| Replace the target's tables | A restore would erase the target's audit trail. |
+| Add the rows in the restore's transaction | A team's key is its creation version, which only the commit decides. |
+| **Add the rows afterwards, with the new keys, and skip those that are present** | Chosen. It can fail after the rest was restored, so `--table` repeats it. |
+
+A `statement_id` was a counter from 1, so the saved rows would have collided with the target's, and the writer replaces a row by its id. Ids now follow the managers' clock, with
+1,000 for each millisecond. Renumbering the restored rows would have changed the ids that an auditor has noted.
+
+Keys are mapped by name only between different clusters. In the same cluster that would give a team that was dropped and created again its predecessor's rows.
+
+## Test
+
+`QueryHistoryBackupTest`
