@@ -1,13 +1,10 @@
 package gangway.transport;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.channels.SocketChannel;
 
 /** Reads the state of a socket's send queue from Linux's {@code struct tcp_info}. */
@@ -19,8 +16,6 @@ public final class TcpSendQueue {
     private static final int UNACKNOWLEDGED_SEGMENTS_OFFSET = 24;
     private static final int UNSENT_BYTES_OFFSET = 144;
     private static final int INFO_BYTES = UNSENT_BYTES_OFFSET + Integer.BYTES;
-    private static final MethodHandle GET_SOCKET_OPTION = NativeSockets.linkFunction(
-            "getsockopt", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
 
     private TcpSendQueue() {}
 
@@ -29,19 +24,12 @@ public final class TcpSendQueue {
         try (Arena arena = Arena.ofConfined()) {
             // A failed call leaves the zeros, which are no state of an open connection.
             MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
-            GET_SOCKET_OPTION.invokeExact(
-                    NativeSockets.getDescriptor(socket),
-                    NativeSockets.IPPROTO_TCP,
-                    TCP_INFO,
-                    info,
-                    arena.allocateFrom(JAVA_INT, INFO_BYTES));
+            NativeSockets.readTcpOption(socket, TCP_INFO, info);
             int state = info.get(JAVA_BYTE, STATE_OFFSET);
             return socket.isOpen()
                     && (state == TCP_ESTABLISHED || state == TCP_CLOSE_WAIT)
                     && (info.get(JAVA_INT, UNACKNOWLEDGED_SEGMENTS_OFFSET) != 0
                             || info.get(JAVA_INT, UNSENT_BYTES_OFFSET) != 0);
-        } catch (Throwable failure) {
-            throw new IllegalStateException("cannot call getsockopt", failure);
         }
     }
 }

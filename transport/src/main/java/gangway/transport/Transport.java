@@ -180,7 +180,7 @@ public final class Transport implements AutoCloseable {
                                     config.livenessTimeout().toMillis());
                 }
                 KeepAlive.DURING_HANDSHAKE.configureSocket(socket);
-                RetransmissionTimeout.limitBackoff(socket);
+                TcpTuning.configureSocket(socket);
                 SSLContext context = config.sslContext();
                 if (context != null) {
                     connection.markTlsHandshakeStarted();
