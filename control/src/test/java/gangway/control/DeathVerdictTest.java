@@ -69,7 +69,8 @@ class DeathVerdictTest {
                             null,
                             HistoryPosition.START,
                             0,
-                            heardWorkers));
+                            heardWorkers,
+                            0));
         }
     }
 

@@ -169,7 +169,8 @@ final class LostHistoryTest {
         for (int count = 0; count < 2; count++) {
             fixture.sendToManager(
                     "witness",
-                    new ManagerMessage.Heartbeat(identity, 0, 0, false, null, position, maxWriteId, WorkerSet.EMPTY));
+                    new ManagerMessage.Heartbeat(
+                            identity, 0, 0, false, null, position, maxWriteId, WorkerSet.EMPTY, 0));
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,8 +185,8 @@ public final class RpcEndpoint implements AutoCloseable {
     }
 
     /** See {@link Transport#pingConnections}. */
-    public void pingConnections() {
-        transport.pingConnections();
+    public void pingConnections(Predicate<NodeAddress> isAffected) {
+        transport.pingConnections(isAffected);
     }
 
     /** See {@link Transport#isSilentSince}. */

@@ -15,6 +15,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -195,8 +196,9 @@ final class Connection implements FrameDecoder.Sink {
         enqueueFrame(Frame.PONG);
     }
 
-    boolean leadsTo(NodeAddress address) {
-        return address.equals(peer);
+    boolean leadsTo(Predicate<NodeAddress> isMatch) {
+        NodeAddress knownPeer = peer;
+        return knownPeer != null && isMatch.test(knownPeer);
     }
 
     /** Returns whether this connection is known to lead to a process other than the one with {@code bootId}. */

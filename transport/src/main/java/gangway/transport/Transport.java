@@ -25,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,8 +130,8 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Finds the connections that their peers have closed unnoticed. The next frame on such a one would be lost. */
-    public void pingConnections() {
-        loops.forEach(loop -> loop.pingConnections(_ -> true));
+    public void pingConnections(Predicate<NodeAddress> isAffected) {
+        loops.forEach(loop -> loop.pingConnections(connection -> connection.leadsTo(isAffected)));
     }
 
     /** Runs {@code task} on the calling I/O thread, once that has delivered the frames that it has already read. */
@@ -228,11 +229,10 @@ public final class Transport implements AutoCloseable {
                 && connections.replace(peerHandshake.address(), existing, connection)) {
             existing.closeLater(new IOException("the peer restarted"));
         }
-        // The peer may have closed its other connections during a partition. Their loss must be reported now, and not
-        // at
-        // some later send.
-        loops.forEach(loop ->
-                loop.pingConnections(other -> !other.equals(connection) && other.leadsTo(peerHandshake.address())));
+        // The peer may have closed its other connections during a partition. Their loss must be reported now,
+        // and not at some later send.
+        loops.forEach(loop -> loop.pingConnections(
+                other -> !other.equals(connection) && other.leadsTo(peerHandshake.address()::equals)));
     }
 
     void deliverFrame(NodeAddress sender, long senderClusterId, ByteBuffer payload, Consumer<Frame> replySender)

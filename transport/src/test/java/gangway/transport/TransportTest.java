@@ -243,7 +243,7 @@ final class TransportTest {
             socket.write(SMALL_FRAME.listParts().getFirst());
             node.payloads.take();
 
-            node.transport.pingConnections();
+            node.transport.pingConnections(_ -> true);
 
             ByteBuffer ping = Frame.PING.listParts().getFirst();
             socket.socket().setSoTimeout(20_000);

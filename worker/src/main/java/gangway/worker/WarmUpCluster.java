@@ -104,7 +104,9 @@ final class WarmUpCluster implements AutoCloseable {
                             null,
                             HistoryPosition.START,
                             Long.MAX_VALUE,
-                            ClusterVersion.FIRST));
+                            ClusterVersion.FIRST,
+                            List.of(),
+                            0));
             endpoint.send(sender, new WorkerMessage.CoordinatorHeartbeat(0));
         }
     }

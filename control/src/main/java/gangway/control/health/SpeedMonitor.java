@@ -3,6 +3,7 @@ package gangway.control.health;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.Worker;
 import gangway.control.health.OutlierDetector.Measurement;
+import gangway.control.protocol.ManagerMessage.SlowLinkReport;
 import gangway.control.protocol.ManagerMessage.SpeedReport;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,8 +14,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Finds the <em>degraded</em> workers, whose machines deliver far less CPU time or lose far more packets than the others, and
- * decides which workers test themselves. Followers get the same reports, so the verdict outlasts an election. Not thread-safe.
+ * Finds the <em>degraded</em> workers, whose machines deliver far less CPU time or bandwidth, or lose far more packets than the
+ * others, and decides which workers test themselves. Followers get the same reports, so the verdict outlasts an election. Not thread-safe.
  */
 public final class SpeedMonitor {
     static final long TEST_INTERVAL_MILLIS = 1_000;
@@ -40,6 +41,8 @@ public final class SpeedMonitor {
     private final OutlierDetector lossDetector = new OutlierDetector();
     private final Map<Integer, Long> requestMillisByWorker = new HashMap<>();
     private final Map<Integer, Long> lossMillisByWorker = new HashMap<>();
+    private final SlowLinks slowLinks = new SlowLinks();
+    private Set<Integer> slowLinkWorkers = Set.of();
     private long nextReferenceTestMillis = Long.MIN_VALUE;
 
     /** Returns whether a worker should send an observation. Those of healthy machines are implied. */
@@ -65,10 +68,18 @@ public final class SpeedMonitor {
         }
     }
 
+    public void addReport(SlowLinkReport report, List<Worker> workers, long nowMillis) {
+        // A follower may not know the worker yet.
+        if (report.workerIndex() < workers.size()) {
+            slowLinks.addReport(workers.get(report.workerIndex()), workers, nowMillis);
+        }
+    }
+
     /** Updates the verdict, and returns the workers that should now run a test. */
     public Set<Integer> updateVerdict(List<Worker> workers, long nowMillis) {
         Set<Integer> liveWorkers =
                 workers.stream().filter(Worker::isAlive).map(Worker::index).collect(Collectors.toSet());
+        slowLinkWorkers = slowLinks.findAvoidedWorkers(workers, nowMillis);
         Set<Integer> testedWorkers = new TreeSet<>();
         lossMillisByWorker.keySet().retainAll(liveWorkers);
         lossMillisByWorker.values().removeIf(lossMillis -> nowMillis - lossMillis > LOSS_HISTORY_MILLIS);
@@ -93,12 +104,16 @@ public final class SpeedMonitor {
     }
 
     public Set<Integer> getDegradedWorkers() {
-        return Set.copyOf(Sets.union(cpuDetector.getOutliers(), lossDetector.getOutliers()));
+        return Set.copyOf(
+                Sets.union(Sets.union(cpuDetector.getOutliers(), lossDetector.getOutliers()), slowLinkWorkers));
     }
 
     public String describeCause(int degradedWorker) {
         if (cpuDetector.getOutliers().contains(degradedWorker)) {
             return "its process gets little CPU time";
+        }
+        if (slowLinkWorkers.contains(degradedWorker)) {
+            return "its host's link has a low rate";
         }
         return lossDetector.getOutliers().contains(degradedWorker) ? "its host loses packets" : "it stalls repeatedly";
     }

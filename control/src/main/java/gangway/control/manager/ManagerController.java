@@ -164,6 +164,10 @@ public final class ManagerController {
                     updateHealth(nowMillis);
                 }
             }
+            case ManagerMessage.SlowLinkReport report -> {
+                speedMonitor.addReport(report, context.state.getCatalog().workers(), nowMillis);
+                hasNewEvidence = true;
+            }
             case ManagerMessage.LoadReport report -> loadRelay.onReport(sender, report, nowMillis);
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);

@@ -8,6 +8,7 @@ import gangway.control.catalog.Team;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.health.PeerEvidence;
+import gangway.control.health.TrafficRates;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManifestRequest;
@@ -39,6 +40,7 @@ final class WorkerMonitor {
 
     private final RackChanges rackChanges = new RackChanges(REPLACEMENT_TIMEOUT_MILLIS);
     private final PeerEvidence peerEvidence = new PeerEvidence();
+    private final TrafficRates trafficRates = new TrafficRates();
     private final BitSet stalledWorkers = new BitSet();
     private final RepairScheduler repairs;
     private final RecoveredFiles recoveredFiles;
@@ -63,6 +65,7 @@ final class WorkerMonitor {
             trackNewWorkers(timeMillis);
             heardAtMillis.set(worker.index(), timeMillis);
             peerEvidence.addReport(heartbeat.heardWorkers(), timeMillis);
+            trafficRates.addRate(worker.index(), heartbeat.peakBytesPerSecond(), timeMillis);
             if (heartbeat.manifestRequest() != null) {
                 context.fileChecks.onRequest(worker, heartbeat.manifestRequest());
             }
@@ -126,6 +129,7 @@ final class WorkerMonitor {
         if (!context.isLeader()) {
             return;
         }
+        trafficRates.updateMedian(timeMillis);
         markDead(
                 worker -> timeMillis - heardAtMillis.get(worker.index())
                         >= peerEvidence.getTimeoutMillis(worker.index(), timeMillis),
@@ -176,7 +180,10 @@ final class WorkerMonitor {
                                 .filter(writeId -> writeId > worker.durableSinceIndex())
                                 .min(Long::compare)
                                 .orElse(Long.MAX_VALUE),
-                        state.getClusterVersion()));
+                        state.getClusterVersion(),
+                        listNewWorkerAddresses(Math.max(
+                                worker.registrationIndex(), heartbeat.position().stateIndex())),
+                        trafficRates.getMedianBytesPerSecond()));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);
@@ -196,6 +203,13 @@ final class WorkerMonitor {
                     () -> new WorkerMessage.ManifestReply(
                             heartbeat.identity().bootId(), builder.buildManifest(timeMillis))));
         }
+    }
+
+    private List<String> listNewWorkerAddresses(long knownStateIndex) {
+        return context.state.getCatalog().workers().stream()
+                .filter(worker -> worker.registrationIndex() > knownStateIndex)
+                .map(Worker::getAddress)
+                .toList();
     }
 
     /** Only a request changes the verdict, because a worker sends none while it copies, however long that takes. */

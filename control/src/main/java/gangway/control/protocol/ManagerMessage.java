@@ -20,6 +20,7 @@ public sealed interface ManagerMessage
                 ManagerMessage.HealthReport,
                 ManagerMessage.LoadReport,
                 ManagerMessage.SpeedReport,
+                ManagerMessage.SlowLinkReport,
                 ManagerMessage.StorageReport,
                 ManagerMessage.SpaceShortage,
                 ManagerMessage.DiskReport {
@@ -57,6 +58,7 @@ public sealed interface ManagerMessage
      * @param position the latest state that this or an earlier boot has seen
      * @param maxWriteId the highest write id of the worker's files, which may be later than {@code position}
      * @param heardWorkers the workers from which bytes have arrived within the last heartbeat interval
+     * @param peakBytesPerSecond the highest recent rate of its host's network traffic, or 0 if the worker is idle
      */
     record Heartbeat(
             WorkerIdentity identity,
@@ -66,7 +68,8 @@ public sealed interface ManagerMessage
             @Nullable ManifestRequest manifestRequest,
             HistoryPosition position,
             long maxWriteId,
-            WorkerSet heardWorkers)
+            WorkerSet heardWorkers,
+            long peakBytesPerSecond)
             implements ManagerMessage {
         /** Creates the heartbeat of a worker without a disk. */
         public Heartbeat(
@@ -83,7 +86,8 @@ public sealed interface ManagerMessage
                     manifestRequest,
                     HistoryPosition.START,
                     0,
-                    WorkerSet.EMPTY);
+                    WorkerSet.EMPTY,
+                    0);
         }
     }
 
@@ -141,4 +145,7 @@ public sealed interface ManagerMessage
     record SpeedReport(
             int workerIndex, boolean isTest, double cpuSlowdown, long sentSegmentCount, long retransmittedSegmentCount)
             implements ManagerMessage {}
+
+    /** The link of the worker's host is saturated at a far lower rate than other hosts reach. */
+    record SlowLinkReport(int workerIndex) implements ManagerMessage {}
 }

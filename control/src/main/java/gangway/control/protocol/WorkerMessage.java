@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A control message to a worker. */
@@ -9,6 +10,8 @@ public sealed interface WorkerMessage {
      *
      * @param liveGrants present if requested, or if the worker's fence is above its {@code rejectIndex}
      * @param oldestOpenWriteId among the writes that began after the registration, or {@code Long.MAX_VALUE}
+     * @param newWorkerAddresses the workers that have registered after the recipient, and after the position of its heartbeat
+     * @param usualBytesPerSecond the median of the workers' {@link ManagerMessage.Heartbeat#peakBytesPerSecond}
      */
     record HeartbeatReply(
             long bootId,
@@ -18,7 +21,9 @@ public sealed interface WorkerMessage {
             @Nullable LiveGrants liveGrants,
             HistoryPosition position,
             long oldestOpenWriteId,
-            int clusterVersion)
+            int clusterVersion,
+            List<String> newWorkerAddresses,
+            long usualBytesPerSecond)
             implements WorkerMessage {}
 
     /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */

@@ -4,8 +4,8 @@ import java.util.OptionalLong;
 
 /**
  * Decides when a degraded worker has delayed a query for so long that another attempt is worth its cost. That is when the query
- * has needed this worker's CPU for as long as repeating its work would take. A query that mostly waits for the network or for
- * other workers continues. Not thread-safe.
+ * has needed the degraded resource, this worker's CPU or its link, for as long as repeating its work would take. A query that mostly
+ * waits for something else continues. Not thread-safe.
  */
 public final class DelayTracker {
     static final int MIN_TICK_COUNT = 3;
@@ -22,7 +22,7 @@ public final class DelayTracker {
     /**
      * Takes one observation in each {@link SilenceDetector#TICK_INTERVAL}, and returns whether the attempt should be repeated.
      *
-     * @param serviceNanos the query's CPU time so far, if the worker is degraded and the query needs a core
+     * @param serviceNanos the query's CPU time so far, if it needs that resource
      */
     public boolean advanceTick(OptionalLong serviceNanos) {
         if (serviceNanos.isEmpty()) {

@@ -19,6 +19,11 @@ public final class SilenceDetector {
     private static final long TIMEOUT_TICKS = countTicks(TIMEOUT);
     private static final int KEEP_ALIVE_TICKS = 3;
     private static final int MAX_KEEP_ALIVE_FACTOR = 8;
+    private static final int INQUIRY_TICKS = 4 * KEEP_ALIVE_TICKS;
+
+    /** See {@link #isInquiryDue}. */
+    public static final int MAX_INQUIRED_PRODUCER_COUNT = 8;
+
     private static final int AGE_PER_LINK_TIMEOUT = 8;
 
     /** Beyond this age, half of a grant's time adds to its link timeout. A lost worker's death verdict ends the wait anyway. */
@@ -63,6 +68,14 @@ public final class SilenceDetector {
      */
     public synchronized boolean isPeerKeepAliveDue(long nodeTickCount) {
         return isDue(nodeTickCount, timeoutFactor == MAX_TIMEOUT_FACTOR ? 2 : 1);
+    }
+
+    /**
+     * Returns whether the last producers of each exchange get a keep-alive out of turn. If one has finished, its answer shows that
+     * its end marker was lost, which a wide grant would otherwise learn only after 10 s.
+     */
+    public synchronized boolean isInquiryDue(long nodeTickCount) {
+        return tickCount >= INQUIRY_TICKS && nodeTickCount % INQUIRY_TICKS == 0;
     }
 
     private boolean isDue(long nodeTickCount, int intervalCount) {

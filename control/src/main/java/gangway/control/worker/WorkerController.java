@@ -45,6 +45,8 @@ public final class WorkerController {
     private volatile int clusterVersion;
     private volatile HistoryPosition position;
     private volatile WorkerSet heardWorkers = WorkerSet.EMPTY;
+    private volatile long peakBytesPerSecond;
+    private volatile long usualBytesPerSecond;
     private long nextHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextUrgentHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextSyncAtMillis = Long.MIN_VALUE;
@@ -185,6 +187,16 @@ public final class WorkerController {
         heardWorkers = workers;
     }
 
+    /** Sets the rate that the next heartbeats report. Thread-safe. */
+    public void setPeakBytesPerSecond(long bytesPerSecond) {
+        peakBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the median of that rate over all workers. Thread-safe. */
+    public long getUsualBytesPerSecond() {
+        return usualBytesPerSecond;
+    }
+
     /** Returns the latest state of the managers that the worker has seen. Unlike the other methods, it is thread-safe. */
     public HistoryPosition getPosition() {
         return position;
@@ -235,8 +247,11 @@ public final class WorkerController {
     }
 
     private void onHeartbeatReply(WorkerMessage.HeartbeatReply reply, long nowMillis) {
+        usualBytesPerSecond = reply.usualBytesPerSecond();
         if (ledger.getRegistrationIndex() != 0 && nowMillis - repliedAtMillis >= MIN_PARTITION_MILLIS) {
             effects.add(new WorkerEffect.CheckConnections());
+        } else if (!reply.newWorkerAddresses().isEmpty()) {
+            effects.add(new WorkerEffect.CheckPeerConnections(reply.newWorkerAddresses()));
         }
         if (reply.registrationIndex() > ledger.getRegistrationIndex()) {
             clusterId = reply.clusterId();
@@ -279,7 +294,8 @@ public final class WorkerController {
                 manifests.createRequest(nowMillis),
                 position,
                 maxWriteId.getAsLong(),
-                heardWorkers));
+                heardWorkers,
+                peakBytesPerSecond));
     }
 
     private void sendToManagers(ManagerMessage message) {

@@ -4,6 +4,7 @@ import gangway.columnar.SqlError;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.ticket.WorkerGrant;
+import java.util.List;
 
 /** An action that the host of a {@link WorkerController} performs. */
 public sealed interface WorkerEffect {
@@ -20,6 +21,9 @@ public sealed interface WorkerEffect {
 
     /** The worker may have been cut off for so long that peers have closed their ends of its idle connections. */
     record CheckConnections() implements WorkerEffect {}
+
+    /** Probes the connections to {@code addresses}. A message on one to an earlier process, whose host lost power, would be lost. */
+    record CheckPeerConnections(List<String> addresses) implements WorkerEffect {}
 
     /** The threads are reserved. The host runs the tasks, and calls {@code onGrantExited} when all have exited. */
     record StartGrant(WorkerGrant grant) implements WorkerEffect {}

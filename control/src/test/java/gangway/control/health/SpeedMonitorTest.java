@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage.SlowLinkReport;
 import gangway.control.protocol.ManagerMessage.SpeedReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,28 @@ final class SpeedMonitorTest {
     SpeedMonitorTest() {
         setSlowdown(0, WORKER_COUNT, 1);
         Arrays.fill(sentCounts, 5_000);
+    }
+
+    @Test
+    void avoidsHostWithSlowLinkForLongerEachTime() {
+        for (long factor : new long[] {1, 2, 4}) {
+            monitor.addReport(new SlowLinkReport(4), workers, nowMillis);
+            monitor.addReport(new SlowLinkReport(5), workers, nowMillis);
+            assertThat(runMonitor(factor * SlowLinks.FIRST_AVOIDANCE_MILLIS - 1_000))
+                    .containsExactlyInAnyOrder(3, 4, 5);
+            assertThat(runMonitor(2_000)).isEmpty();
+        }
+        runMonitor(SlowLinks.HISTORY_MILLIS);
+        monitor.addReport(new SlowLinkReport(4), workers, nowMillis);
+        assertThat(runMonitor(SlowLinks.FIRST_AVOIDANCE_MILLIS + 1_000)).isEmpty();
+    }
+
+    @Test
+    void avoidsAtMostAnEighthOfTheWorkersForSlowLinks() {
+        for (int workerIndex : new int[] {WORKER_COUNT, 4, 9, 12}) {
+            monitor.addReport(new SlowLinkReport(workerIndex), workers, nowMillis);
+        }
+        assertThat(runMonitor(1_000)).containsExactlyInAnyOrder(3, 4, 5);
     }
 
     @Test

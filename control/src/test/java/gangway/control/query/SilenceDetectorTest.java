@@ -3,6 +3,8 @@ package gangway.control.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +23,18 @@ final class SilenceDetectorTest {
 
         assertThat(count).isEqualTo(expectedCount);
         assertThat(peerCount).isEqualTo(expectedPeerCount);
+    }
+
+    @Test
+    void asksLastProducersOfWideGrantEveryFewSeconds() {
+        SilenceDetector detector = new SilenceDetector(400);
+        assertThat(detector.isInquiryDue(0)).isFalse();
+        LongStream dueTicks = LongStream.rangeClosed(1, 48).filter(tick -> {
+            detector.advanceTick();
+            return detector.isInquiryDue(tick);
+        });
+
+        assertThat(dueTicks).containsExactly(12L, 24L, 36L, 48L);
     }
 
     @ParameterizedTest

@@ -118,6 +118,23 @@ final class WorkerControllerTest {
         assertThat(receiveOpenWrite(20, 20, 21_000)).isEmpty();
     }
 
+    @Test
+    void checksItsConnectionsToRestartedPeers() {
+        List<String> addresses = List.of("peer:1");
+        var reply = new WorkerMessage.HeartbeatReply(
+                BOOT_ID,
+                1,
+                0,
+                REGISTRATION_INDEX,
+                null,
+                HistoryPosition.START,
+                Long.MAX_VALUE,
+                ClusterVersion.FIRST,
+                addresses,
+                0);
+        assertThat(worker.onMessage(reply, 0)).containsExactly(new WorkerEffect.CheckPeerConnections(addresses));
+    }
+
     private void startStopWithOpenWrite(long writeId) {
         worker.startStop(0);
         receiveOpenWrite(writeId, writeId, 0);
@@ -134,7 +151,9 @@ final class WorkerControllerTest {
                         null,
                         new HistoryPosition(0, stateIndex),
                         oldestWriteId,
-                        ClusterVersion.FIRST),
+                        ClusterVersion.FIRST,
+                        List.of(),
+                        0),
                 nowMillis);
     }
 
@@ -148,7 +167,9 @@ final class WorkerControllerTest {
                         new LiveGrants(stateIndex, grantIndexes),
                         HistoryPosition.START,
                         Long.MAX_VALUE,
-                        ClusterVersion.FIRST),
+                        ClusterVersion.FIRST,
+                        List.of(),
+                        0),
                 0);
     }
 

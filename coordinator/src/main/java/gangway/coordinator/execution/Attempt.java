@@ -73,6 +73,7 @@ final class Attempt {
     private final ExecutionServices services;
     private final QueryRequest request;
     private final Grant grant;
+    private final boolean followsNodeLoss;
     private final DistributedPlan plan;
     private final Catalog catalog;
     private final ResultSpool spool;
@@ -104,6 +105,7 @@ final class Attempt {
             ExecutionServices services,
             QueryRequest request,
             Grant grant,
+            boolean followsNodeLoss,
             DistributedPlan plan,
             Catalog catalog,
             ResultSpool spool,
@@ -111,6 +113,7 @@ final class Attempt {
         this.services = services;
         this.request = request;
         this.grant = grant;
+        this.followsNodeLoss = followsNodeLoss;
         this.plan = plan;
         this.catalog = catalog;
         this.listener = listener;
@@ -165,8 +168,8 @@ final class Attempt {
                 && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
             relay.addTinyExchanges(grant.grantIndex(), plan.stages());
         }
-        List<StartQuery> messages =
-                startMessages.createMessages(grant, splitIndex, next.isLast(), this::getAddress, relay::isRelayed);
+        List<StartQuery> messages = startMessages.createMessages(
+                grant, followsNodeLoss, splitIndex, next.isLast(), this::getAddress, relay::isRelayed);
         synchronized (this) {
             if (tracker.getFailure() != null) {
                 return;
@@ -453,8 +456,7 @@ final class Attempt {
     }
 
     private void sendCancel(int workerIndex) {
-        boolean isNodeLoss = tracker.getFailure() instanceof FailureCause.NodeLoss;
-        sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex, isNodeLoss));
+        sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex));
     }
 
     private void sendToWorker(int workerIndex, Object message) {

@@ -64,6 +64,7 @@ final class AttemptRunner implements Attempt.Listener {
 
     private long grantNanos;
     private Duration runTime = Duration.ZERO;
+    private boolean followsNodeLoss;
 
     AttemptRunner(
             ExecutionServices services,
@@ -104,7 +105,8 @@ final class AttemptRunner implements Attempt.Listener {
         // Splits may read the version of an earlier grant.
         CachedRead cachedRead = splits == null ? statement.findCachedRead() : null;
         caching = cachedRead == null ? null : cachedRead.startAttempt();
-        Attempt attempt = new Attempt(services, specification.request(), grant, run.plan(), run.catalog(), spool, this);
+        Attempt attempt = new Attempt(
+                services, specification.request(), grant, followsNodeLoss, run.plan(), run.catalog(), spool, this);
         startNextRun(attempt);
         running = new RunningAttempt(attempt, new AttemptWatchdog(services, events, statement, attempt));
         retries.onAttemptStarted(grant);
@@ -121,6 +123,7 @@ final class AttemptRunner implements Attempt.Listener {
 
     /** Prepares for the attempt that follows {@code lost}, which may be the first with splits. */
     void onAttemptRequeued(EndedAttempt lost, FailureCause cause) {
+        followsNodeLoss = cause instanceof FailureCause.NodeLoss;
         long workMillis = lost.statistics().getMaxTaskWorkMillis();
         if (splits != null) {
             splits.onAttemptLost(cause);

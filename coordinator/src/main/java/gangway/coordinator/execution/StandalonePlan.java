@@ -30,6 +30,7 @@ public record StandalonePlan(DistributedPlan plan, Catalog catalog) {
         return new StartMessages(SPECIFICATION, plan, catalog, /* hasInput= */ false, /* recording= */ null, Set.of())
                 .createMessages(
                         grant,
+                        /* followsNodeLoss= */ false,
                         0,
                         /* isLastSplit= */ true,
                         index -> NodeAddress.parse(catalog.getWorker(index).getAddress()),

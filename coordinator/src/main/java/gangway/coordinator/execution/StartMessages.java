@@ -143,6 +143,7 @@ final class StartMessages {
     /** Returns a message for each worker of {@code grant} that has a task. */
     List<StartQuery> createMessages(
             Grant grant,
+            boolean followsNodeLoss,
             int splitIndex,
             boolean isLastSplit,
             IntFunction<NodeAddress> workers,
@@ -169,7 +170,8 @@ final class StartMessages {
                         tasks,
                         collectPeerAddresses(tasks, workers, isRelayed),
                         tasksByWorker.size(),
-                        plan.estimatedCpuNanos() / tasksByWorker.size()));
+                        plan.estimatedCpuNanos() / tasksByWorker.size(),
+                        followsNodeLoss));
             }
         }
         checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());

@@ -52,6 +52,7 @@ final class QueryExecutionTest {
                     services,
                     specification.request(),
                     GRANT,
+                    /* followsNodeLoss= */ false,
                     createWritePlan(),
                     Catalog.INITIAL,
                     specification.createSpool(services.spoolSpace(), /* hasPriority= */ false),

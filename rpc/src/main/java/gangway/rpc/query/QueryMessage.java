@@ -17,6 +17,7 @@ public sealed interface QueryMessage {
      *     relays the streams of any other worker, and detects their loss.
      * @param workerCount the width of the whole query
      * @param estimatedCpuNanos the mean over its workers, so that all of them run queries in the same order
+     * @param followsNodeLoss whether a fault has ended the ticket's previous attempt
      */
     record StartQuery(
             WorkerGrant grant,
@@ -26,7 +27,8 @@ public sealed interface QueryMessage {
             List<TaskAssignment> tasks,
             Map<Integer, NodeAddress> peerAddresses,
             int workerCount,
-            long estimatedCpuNanos)
+            long estimatedCpuNanos,
+            boolean followsNodeLoss)
             implements QueryMessage {
         /** Returns the estimated CPU time on this worker. */
         public long sumTaskCpuNanos() {
@@ -42,10 +44,11 @@ public sealed interface QueryMessage {
                     tasks,
                     newPeerAddresses,
                     workerCount,
-                    estimatedCpuNanos);
+                    estimatedCpuNanos,
+                    followsNodeLoss);
         }
     }
 
-    /** Stops a grant, or prevents its start. {@code isNodeLoss} tells whether a fault has wasted its work. */
-    record CancelQuery(long grantIndex, int workerIndex, boolean isNodeLoss) implements QueryMessage {}
+    /** Stops a grant, or prevents its start. */
+    record CancelQuery(long grantIndex, int workerIndex) implements QueryMessage {}
 }

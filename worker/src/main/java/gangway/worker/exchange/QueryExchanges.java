@@ -88,14 +88,31 @@ public final class QueryExchanges implements AutoCloseable {
     /** Returns the other workers with which a stream is still open. */
     public BitSet findOpenPeers() {
         BitSet peers = new BitSet();
-        IntConsumer collector = nodeIndex -> {
+        IntConsumer collector = createPeerCollector(peers);
+        inputsById.values().forEach(input -> input.forEachOpenProducer(collector));
+        outputsById.values().forEach(output -> output.forEachOpenConsumer(collector));
+        return peers;
+    }
+
+    /** Returns the open producers on other workers, of each input that has at most {@code maxCount} left. */
+    public BitSet findLastProducers(int maxCount) {
+        BitSet lastProducers = new BitSet();
+        for (ExchangeInput input : inputsById.values()) {
+            BitSet producers = new BitSet();
+            input.forEachOpenProducer(createPeerCollector(producers));
+            if (producers.cardinality() <= maxCount) {
+                lastProducers.or(producers);
+            }
+        }
+        return lastProducers;
+    }
+
+    private IntConsumer createPeerCollector(BitSet peers) {
+        return nodeIndex -> {
             if (nodeIndex != workerIndex && nodeIndex != StreamId.COORDINATOR) {
                 peers.set(nodeIndex);
             }
         };
-        inputsById.values().forEach(input -> input.forEachOpenProducer(collector));
-        outputsById.values().forEach(output -> output.forEachOpenConsumer(collector));
-        return peers;
     }
 
     @Override

@@ -2,6 +2,7 @@ package gangway.worker.exchange;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import gangway.control.health.LinkRateTracker.Acknowledgements;
 import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.WorkerGrant;
 import gangway.node.NodeTimer;
@@ -57,8 +58,8 @@ public final class SendWindow {
         private final SendQueue.QueryQueue messages;
         private boolean isClosed;
 
-        private Flow(WorkerGrant grant) {
-            messages = new SendQueue.QueryQueue(grant);
+        private Flow(SendQueue.QueryQueue messages) {
+            this.messages = messages;
         }
 
         /** See {@link gangway.rpc.stream.StreamLink#scheduleSend}. {@code send} must not throw. */
@@ -74,12 +75,9 @@ public final class SendWindow {
             });
         }
 
-        /** Lets the team send the query's bytes again without a charge, unless the flow is closed. */
-        public void refundBytes() {
+        public boolean hasWaitingMessages() {
             synchronized (SendWindow.this) {
-                if (!isClosed) {
-                    queue.refundBytes(messages);
-                }
+                return messages.hasMessages();
             }
         }
 
@@ -157,13 +155,18 @@ public final class SendWindow {
                 coreCount);
     }
 
-    public Flow openFlow(WorkerGrant grant) {
-        return new Flow(grant);
+    /** {@code isRepeated} tells whether a fault has ended the previous attempt of the query. */
+    public synchronized Flow openFlow(WorkerGrant grant, boolean isRepeated) {
+        return new Flow(queue.openQuery(grant, isRepeated));
     }
 
     /** Returns about how long the waiting messages need to leave. */
     public synchronized long estimateBacklogNanos() {
         return (long) (queue.getByteCount() / meanInFlightBytes * size.getMeanDelayNanos());
+    }
+
+    public synchronized Acknowledgements pollAcknowledgements() {
+        return size.pollAcknowledgements();
     }
 
     /** Runs {@code update} under the lock, and then sends the messages that fit, without it. */

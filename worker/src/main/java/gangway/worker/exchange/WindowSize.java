@@ -1,5 +1,8 @@
 package gangway.worker.exchange;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import gangway.control.health.LinkRateTracker.Acknowledgements;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,6 +33,8 @@ final class WindowSize {
     private final long maxBytes;
     private final Map<NodeAddress, Long> baseDelayNanosByPeer = new HashMap<>();
     private final Set<String> congestedHosts = new HashSet<>();
+    private final Multiset<String> lateHosts = HashMultiset.create();
+    private int timelyCount;
     private long byteCount = INITIAL_BYTES;
     private long meanDelayNanos;
 
@@ -50,6 +55,14 @@ final class WindowSize {
         return congestedHosts.contains(host);
     }
 
+    /** Returns the acknowledgements since the previous call. */
+    Acknowledgements pollAcknowledgements() {
+        var acknowledgements = new Acknowledgements(timelyCount, lateHosts.size(), Set.copyOf(lateHosts.elementSet()));
+        timelyCount = 0;
+        lateHosts.clear();
+        return acknowledgements;
+    }
+
     /** Returns the time after which unacknowledged bytes no longer count. */
     Duration getTimeout() {
         return Duration.ofNanos(
@@ -68,10 +81,12 @@ final class WindowSize {
                 peer, delayNanos, (base, delay) -> Math.min(base + BASE_DELAY_DRIFT_NANOS, delay));
         if (hasRecentLoss && delayNanos - baseDelayNanos > TARGET_DELAY.toNanos()) {
             congestedHosts.add(peer.host());
+            lateHosts.add(peer.host());
             byteCount = Math.max(MIN_BYTES, byteCount - byteCount / 16);
             return;
         }
         congestedHosts.remove(peer.host());
+        timelyCount++;
         if (wasLimiting) {
             // The constant part makes the windows of workers that share a link converge.
             byteCount = Math.min(maxBytes, byteCount + byteCount / 32 + MIN_BYTES / 16);

@@ -22,6 +22,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WorkerStatus;
 import gangway.rpc.stream.StreamMessage;
 import gangway.transport.NodeAddress;
+import gangway.worker.health.LinkRateMeter;
 import gangway.worker.health.SpeedMeter;
 import gangway.worker.replica.DiskStallDetector;
 import gangway.worker.task.TaskServices;
@@ -59,6 +60,7 @@ public final class QueryRegistry {
     private final RpcEndpoint endpoint;
     private final LinkMonitor links;
     private final SpeedMeter speedMeter;
+    private final LinkRateMeter linkRateMeter;
     private final WorkerController controller;
     private final TaskServices services;
     private final ThreadAccounting threads;
@@ -88,6 +90,7 @@ public final class QueryRegistry {
         this.endpoint = endpoint;
         this.links = links;
         this.speedMeter = speedMeter;
+        linkRateMeter = new LinkRateMeter(services.sendWindow(), controller, links);
         this.controller = controller;
         this.services = services;
         this.threads = threads;
@@ -105,8 +108,8 @@ public final class QueryRegistry {
             return query == null ? QueryProgress.EMPTY : query.getProgress();
         });
         endpoint.onRequest(WorkerStatus.Request.class, (_, _) -> CompletableFuture.completedFuture(getStatus()));
-        endpoint.onConnectionLost(
-                address -> queriesByGrantIndex.values().forEach(query -> query.onConnectionLost(address)));
+        endpoint.onConnectionLost(address ->
+                queriesByGrantIndex.values().forEach(query -> query.getPeers().onConnectionLost(address)));
     }
 
     public void onControlTick() {
@@ -118,30 +121,34 @@ public final class QueryRegistry {
         tickCount++;
         brokenLinks = links.advanceTick();
         controller.setHeardWorkers(links.findHeardWorkers());
+        boolean isBusy = !isIdle(SpeedMeter.IDLE_DELAY);
+        boolean isThrottled = ownWorkerIndex >= 0 && linkRateMeter.onTick(ownWorkerIndex, isBusy);
         Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
         BitSet watchedPeers = new BitSet();
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
             Function<NodeAddress, KeepAlive> keepAliveFactory =
                     _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>(), new ArrayList<>());
-            if (query.checkDelay(speedMeter.hasDegradedCpu())) {
+            if (query.checkDelay(speedMeter.hasDegradedCpu(), isThrottled)) {
                 keepAlives
                         .computeIfAbsent(query.getCoordinator(), keepAliveFactory)
                         .delayedGrantIndexes()
                         .add(grant.grantIndex());
             }
-            for (NodeAddress peer : query.advanceTick(tickCount, watchedPeers)) {
+            for (NodeAddress peer : query.getPeers().advanceTick(tickCount, watchedPeers)) {
                 KeepAlive keepAlive = keepAlives.computeIfAbsent(peer, keepAliveFactory);
                 keepAlive.grantIndexes().add(grant.grantIndex());
-                if (!query.listBrokenPeers().isEmpty()) {
-                    keepAlive.brokenPeersByGrant().put(grant.grantIndex(), query.listBrokenPeers());
+                if (!query.getPeers().listBrokenPeers().isEmpty()) {
+                    keepAlive
+                            .brokenPeersByGrant()
+                            .put(grant.grantIndex(), query.getPeers().listBrokenPeers());
                 }
             }
         }
         keepAlives.forEach(endpoint::send);
         runStep(this::dropExpiredMessages);
         if (ownWorkerIndex >= 0) {
-            speedMeter.onTick(ownWorkerIndex, /* isBusy= */ !isIdle(SpeedMeter.IDLE_DELAY));
+            speedMeter.onTick(ownWorkerIndex, isBusy);
         }
         boolean wasDiskStalled = isDiskStalled;
         isDiskStalled = services.transfer().getStallDetector().isStalled();
@@ -212,10 +219,6 @@ public final class QueryRegistry {
     }
 
     private void cancelQuery(NodeAddress coordinator, CancelQuery cancel) {
-        WorkerQuery query = queriesByGrantIndex.get(cancel.grantIndex());
-        if (query != null && cancel.isNodeLoss()) {
-            query.refundSentBytes();
-        }
         AtomicBoolean isKnown = new AtomicBoolean();
         runStep(() -> {
             isKnown.set(queriesByGrantIndex.containsKey(cancel.grantIndex()));
@@ -279,7 +282,7 @@ public final class QueryRegistry {
         for (long grantIndex : keepAlive.grantIndexes()) {
             WorkerQuery query = queriesByGrantIndex.get(grantIndex);
             if (query != null) {
-                query.onKeepAlive(keepAlive.workerIndex());
+                query.getPeers().onKeepAlive(keepAlive.workerIndex());
             }
             if (query == null ? isFinished(grantIndex) : query.hasExited()) {
                 finishedSplits.put(grantIndex, query == null ? Integer.MAX_VALUE : query.getSplitIndex());
@@ -294,7 +297,7 @@ public final class QueryRegistry {
         finished.splitIndexesByGrant().forEach((grantIndex, splitIndex) -> {
             WorkerQuery query = queriesByGrantIndex.get(grantIndex);
             if (query != null) {
-                query.onPeerFinished(finished.workerIndex(), splitIndex);
+                query.getPeers().onPeerFinished(finished.workerIndex(), splitIndex);
             }
         });
     }
@@ -358,7 +361,9 @@ public final class QueryRegistry {
                     deferredActions.add(() -> query.sendReport(/* isConfirmation= */ true));
                 }
             }
-            case WorkerEffect.CheckConnections() -> deferredActions.add(endpoint::pingConnections);
+            case WorkerEffect.CheckConnections() -> deferredActions.add(() -> endpoint.pingConnections(_ -> true));
+            case WorkerEffect.CheckPeerConnections(List<String> addresses) ->
+                deferredActions.add(() -> endpoint.pingConnections(peer -> addresses.contains(peer.toString())));
             case WorkerEffect.RunSpeedTest(boolean isDegraded) ->
                 deferredActions.add(() -> speedMeter.startTest(ownWorkerIndex, isDegraded));
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->

@@ -12,7 +12,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.query.DelayTracker;
 import gangway.control.query.FailureCause;
-import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.WorkerGrant;
 import gangway.engine.MaterializedResults;
 import gangway.engine.context.Quota;
@@ -41,6 +40,7 @@ import gangway.worker.exchange.QueryExchanges;
 import gangway.worker.exchange.SendWindow;
 import gangway.worker.replica.UnwritableSegmentException;
 import gangway.worker.scheduler.CpuAccount;
+import gangway.worker.scheduler.CpuScheduler;
 import gangway.worker.task.DriverThread;
 import gangway.worker.task.MemoryPool;
 import gangway.worker.task.QueryContext;
@@ -49,7 +49,6 @@ import gangway.worker.task.TaskServices;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,7 +56,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,14 +85,14 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final GrantPermits permits;
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
-    private final SilenceDetector silenceDetector;
-    private final DelayTracker delayTracker;
+    private final PeerWatcher peers;
+    private final DelayTracker cpuDelayTracker;
+    private final DelayTracker linkDelayTracker;
     private final long startNanos = System.nanoTime();
     private final List<DriverThread> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
-    private volatile List<Integer> brokenPeers = List.of();
     private volatile boolean hasExited;
     private volatile @Nullable FailureCause failure;
     private volatile @Nullable StreamData resultTail;
@@ -115,9 +113,10 @@ final class WorkerQuery implements QueryContext, StreamLink {
         this.threads = threads;
         this.onExited = onExited;
         grant = start.grant();
-        silenceDetector = new SilenceDetector(start.workerCount());
-        delayTracker = new DelayTracker(
-                Math.clamp(grant.threadCount(), 1, services.scheduler().getCoreCount()));
+        int parallelism =
+                Math.clamp(grant.threadCount(), 1, services.scheduler().getCoreCount());
+        cpuDelayTracker = new DelayTracker(parallelism);
+        linkDelayTracker = new DelayTracker(parallelism);
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler()
                 .openAccount(grant, start.estimatedCpuNanos(), start.workerCount(), start.sumTaskCpuNanos());
@@ -126,7 +125,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 grant.team(), grant.hasSpacePriority(), error -> fail(new FailureCause.SpaceShortage(error)));
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
         space = services.spoolSpace().openAccounts(owner);
-        flow = services.sendWindow().openFlow(grant);
+        flow = services.sendWindow().openFlow(grant, start.followsNodeLoss());
         exchanges = new QueryExchanges(
                 grant.grantIndex(),
                 start.splitIndex(),
@@ -135,6 +134,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 space,
                 services.spoolSpace().memory().openAccount(owner),
                 this);
+        peers = new PeerWatcher(start, coordinator, endpoint, links, exchanges, this::fail);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -149,76 +149,21 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
     }
 
-    void onKeepAlive(int workerIndex) {
-        silenceDetector.recordKeepAlive(workerIndex);
-    }
-
-    void onConnectionLost(NodeAddress address) {
-        if (address.equals(coordinator)) {
-            fail(new FailureCause.NodeLoss("a worker lost its connection to the coordinator", List.of()));
-            return;
-        }
-        for (int workerIndex : listDirectPeers()) {
-            if (getAddress(workerIndex).equals(address)) {
-                links.watchLink(workerIndex, address);
-                fail(new FailureCause.NodeLoss(
-                        "the worker at %s lost its connection to the worker at %s"
-                                .formatted(endpoint.getLocalAddress(), address),
-                        List.of(workerIndex)));
-            }
-        }
-    }
-
-    /**
-     * Fails the query if a peer is silent. Returns the nodes that need a keep-alive.
-     *
-     * @param watchedPeers the workers whose links other queries have watched in this tick, to which it adds its own
-     */
-    List<NodeAddress> advanceTick(long workerTickCount, BitSet watchedPeers) {
-        silenceDetector.advanceTick();
-        BitSet newPeers = exchanges.findOpenPeers();
-        newPeers.andNot(watchedPeers);
-        for (int peer : listDirectPeers(newPeers)) {
-            links.watchLink(peer, getAddress(peer));
-            watchedPeers.set(peer);
-        }
-        Set<Integer> brokenLinks = links.findBrokenLinks(silenceDetector.getLinkTimeout());
-        brokenPeers = brokenLinks.isEmpty()
-                ? List.of()
-                : listDirectPeers().stream().filter(brokenLinks::contains).toList();
-        if (!silenceDetector.isKeepAliveDue(workerTickCount)) {
-            return brokenPeers.isEmpty() ? List.of() : List.of(coordinator);
-        }
-        List<Integer> peers = listDirectPeers();
-        peers.stream()
-                .filter(peer -> endpoint.isInTlsHandshake(getAddress(peer)))
-                .forEach(this::onKeepAlive);
-        List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
-        if (!silentPeers.isEmpty()) {
-            // A worker that misses several peers at once is probably the one that is cut off.
-            fail(new FailureCause.NodeLoss(
-                    "the worker at %s received no keep-alive from the worker at %s for %s s"
-                            .formatted(
-                                    endpoint.getLocalAddress(),
-                                    getAddress(silentPeers.getFirst()),
-                                    silenceDetector.getTimeout().toSeconds()),
-                    silentPeers.size() == 1 ? silentPeers : List.of(grant.workerIndex())));
-        }
-        if (!silenceDetector.isPeerKeepAliveDue(workerTickCount)) {
-            return List.of(coordinator);
-        }
-        return Stream.concat(Stream.of(coordinator), peers.stream().map(this::getAddress))
-                .toList();
+    PeerWatcher getPeers() {
+        return peers;
     }
 
     /** Returns whether this worker asks the coordinator for another attempt. See {@link DelayTracker}. */
-    boolean checkDelay(boolean isWorkerDegraded) {
-        return delayTracker.advanceTick(
-                isWorkerDegraded ? services.scheduler().findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty());
-    }
-
-    void refundSentBytes() {
-        flow.refundBytes();
+    boolean checkDelay(boolean hasDegradedCpu, boolean isThrottled) {
+        CpuScheduler scheduler = services.scheduler();
+        boolean isDelayedByCpu = cpuDelayTracker.advanceTick(
+                hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty());
+        // The wait counts from its start, because the rate shows the cause only some ticks later.
+        boolean isDelayedByLink = linkDelayTracker.advanceTick(
+                flow.hasWaitingMessages()
+                        ? OptionalLong.of(scheduler.getServiceNanos(cpuAccount))
+                        : OptionalLong.empty());
+        return isDelayedByCpu || (isDelayedByLink && isThrottled);
     }
 
     @Override
@@ -234,16 +179,6 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     NodeAddress getCoordinator() {
         return coordinator;
-    }
-
-    /** The notice follows all other messages of the peer, so a stream that is still open has lost one. */
-    void onPeerFinished(int workerIndex, int splitIndex) {
-        if (splitIndex >= start.splitIndex() && listDirectPeers().contains(workerIndex)) {
-            fail(new FailureCause.NodeLoss(
-                    "a message from the worker at %s to the worker at %s was lost"
-                            .formatted(getAddress(workerIndex), endpoint.getLocalAddress()),
-                    List.of()));
-        }
     }
 
     /** Makes every driver throw at its next checkpoint or wait. Only the first failure counts. */
@@ -268,11 +203,6 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     int getSplitIndex() {
         return start.splitIndex();
-    }
-
-    /** Returns the awaited peers whose links were broken at the latest tick. */
-    List<Integer> listBrokenPeers() {
-        return brokenPeers;
     }
 
     boolean hasExited() {
@@ -338,7 +268,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     @Override
     public Duration getSilenceTimeout() {
-        return silenceDetector.getTimeout();
+        return peers.getSilenceTimeout();
     }
 
     @Override
@@ -472,14 +402,6 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 }
             }
         }
-    }
-
-    private List<Integer> listDirectPeers() {
-        return listDirectPeers(exchanges.findOpenPeers());
-    }
-
-    private List<Integer> listDirectPeers(BitSet peers) {
-        return peers.stream().boxed().filter(start.peerAddresses()::containsKey).toList();
     }
 
     @Override

@@ -101,6 +101,12 @@ public final class CpuScheduler {
         }
     }
 
+    public long getServiceNanos(CpuAccount account) {
+        synchronized (lock) {
+            return account.deadline.getServiceNanos();
+        }
+    }
+
     public int getCoreCount() {
         return coreCount;
     }

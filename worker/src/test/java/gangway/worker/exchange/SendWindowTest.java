@@ -2,6 +2,7 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import gangway.control.ticket.WorkerGrant;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
@@ -197,7 +198,7 @@ class SendWindowTest implements SendWindow.Environment {
     void prefersLowerRankToOlderTicket() {
         for (int rank = 4; rank > 0; rank--) {
             WorkerGrant grant = new WorkerGrant(5 - rank, 5 - rank, 0, "finance", 1, 1, 0, 1, 0, false, 0, 0, rank);
-            scheduleMessages(window.openFlow(grant), PEER, 1000, "rank " + rank);
+            scheduleMessages(window.openFlow(grant, false), PEER, 1000, "rank " + rank);
         }
 
         acknowledgeMessages(200);
@@ -206,19 +207,32 @@ class SendWindowTest implements SendWindow.Environment {
     }
 
     @Test
-    void refundsBytesOfLostAttemptToItsTeam() {
-        SendWindow.Flow lost = openFlow("finance", 1, 1);
-        scheduleMessages(lost, PEER, 40, "lost");
-        acknowledgeMessages(40);
-        lost.refundBytes();
-        lost.close();
-        scheduleMessages(openFlow("audit", 1, 2), PEER, 10_000, "audit");
-        scheduleMessages(openFlow("finance", 1, 1), PEER, 10_000, "finance");
+    void sendsRepeatedAttemptsAndOlderTicketsFirst() {
+        scheduleMessages(openFlow("audit", 1, 5), PEER, 10_000, "first attempt");
+        scheduleMessages(window.openFlow(createGrant("sales", 1, 4), true), PEER, 70, "ticket 4");
+        scheduleMessages(openFlow("finance", 1, 3), PEER, 70, "ticket 3");
+        scheduleMessages(window.openFlow(createGrant("finance", 1, 2), true), PEER, 70, "ticket 2");
         sentLabels.clear();
 
-        acknowledgeMessages(200);
+        acknowledgeMessages(300);
 
-        assertThat(countLabel("finance") - countLabel("audit")).isBetween(38, 42);
+        assertThat(Lists.transform(List.of("ticket 2", "ticket 3", "ticket 4"), sentLabels::lastIndexOf))
+                .isSorted()
+                .allMatch(index -> index < 240);
+        assertThat(sentLabels.subList(0, 4 * SendQueue.TURNS_PER_FAIR_TURN)).contains("first attempt");
+    }
+
+    @Test
+    void returnsToSharesAfterLimitOfRepeatedBytes() {
+        scheduleMessages(openFlow("audit", 1, 3), PEER, 10_000, "audit");
+        scheduleMessages(window.openFlow(createGrant("finance", 1, 2), true), PEER, 10_000, "finance");
+        sentLabels.clear();
+
+        acknowledgeMessages(400);
+
+        long expectedCount = SendQueue.MAX_PRECEDING_BYTES / MESSAGE_BYTES;
+        assertThat((long) countLabel("finance") - countLabel("audit"))
+                .isBetween(expectedCount - MESSAGES_PER_WINDOW, expectedCount + MESSAGES_PER_WINDOW);
     }
 
     @Test
@@ -268,7 +282,11 @@ class SendWindowTest implements SendWindow.Environment {
     }
 
     private SendWindow.Flow openFlow(String team, double weight, long ticketId) {
-        return window.openFlow(new WorkerGrant(ticketId, ticketId, 0, team, 1, weight, 0, 1, 0, false, 0, 0, 0));
+        return window.openFlow(createGrant(team, weight, ticketId), false);
+    }
+
+    private static WorkerGrant createGrant(String team, double weight, long ticketId) {
+        return new WorkerGrant(ticketId, ticketId, 0, team, 1, weight, 0, 1, 0, false, 0, 0, 0);
     }
 
     private void scheduleMessages(SendWindow.Flow flow, NodeAddress peer, int messageCount, String label) {

@@ -1,0 +1,102 @@
+package gangway.control.health;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Sets;
+import gangway.control.query.SilenceDetector;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decides on a worker whether its host's link is saturated at a far lower rate than other hosts reach. Not thread-safe. See
+ * journal/slow-links.md.
+ */
+public final class LinkRateTracker {
+    static final int MIN_RATE_RATIO = 3;
+
+    /** With less, the queries end sooner than their repetitions would. */
+    static final Duration MIN_BACKLOG = Duration.ofMillis(500);
+
+    /** The peers of a slow host soon have a backlog and a low rate too, but late acknowledgements only from that host. */
+    static final int MIN_LATE_HOST_COUNT = 3;
+
+    private static final int LATE_PER_TIMELY_ACKNOWLEDGEMENT = 4;
+
+    /** A slow host throttles all others within seconds, so it is compared with their highest rates in this time. */
+    private static final Duration PEAK_RETENTION = Duration.ofSeconds(5);
+
+    /** A longer time for two ticks means that this process was paused, which lowers the rate too. */
+    private static final long MAX_INTERVAL_NANOS = 3 * SilenceDetector.TICK_INTERVAL.toNanos();
+
+    /** What limits the worker's pages. */
+    public enum State {
+        NORMAL,
+        /** They wait, and the host's rate is low. The cause may be another host. */
+        THROTTLED,
+        SLOW_LINK
+    }
+
+    /**
+     * The acknowledgements of pages since the previous tick. One is late only while the host loses packets.
+     *
+     * @param lateHosts the senders of the late ones
+     */
+    public record Acknowledgements(int timelyCount, int lateCount, Set<String> lateHosts) {}
+
+    /**
+     * The observations of one tick. The byte counts are the totals of the host's network interfaces.
+     *
+     * @param backlogNanos the time that the waiting pages need to leave
+     */
+    public record Sample(
+            long clockNanos,
+            long sentBytes,
+            long receivedBytes,
+            long backlogNanos,
+            Acknowledgements acknowledgements) {}
+
+    /** The two samples that precede the current one. */
+    private final Queue<Sample> earlierSamples = EvictingQueue.create(2);
+
+    private final Queue<Long> recentRates = EvictingQueue.create((int) SilenceDetector.countTicks(PEAK_RETENTION));
+
+    /** Takes one sample in each {@link SilenceDetector#TICK_INTERVAL}. {@code usualBytesPerSecond} is from {@link TrafficRates}. */
+    public State addSample(Sample sample, long usualBytesPerSecond) {
+        Sample first = earlierSamples.size() == 2 ? earlierSamples.remove() : null;
+        Sample previous = earlierSamples.peek();
+        earlierSamples.add(sample);
+        if (first == null || previous == null) {
+            return State.NORMAL;
+        }
+        long intervalNanos = sample.clockNanos() - first.clockNanos();
+        long byteCount =
+                Math.max(sample.sentBytes() - first.sentBytes(), sample.receivedBytes() - first.receivedBytes());
+        long bytesPerSecond = Math.round(1e9 * (double) byteCount / (double) intervalNanos);
+        recentRates.add(bytesPerSecond);
+        // The totals fall when an interface is removed.
+        if (intervalNanos > MAX_INTERVAL_NANOS
+                || byteCount <= 0
+                || bytesPerSecond > usualBytesPerSecond / MIN_RATE_RATIO
+                || Math.min(previous.backlogNanos(), sample.backlogNanos()) < MIN_BACKLOG.toNanos()) {
+            return State.NORMAL;
+        }
+        return isSaturated(previous.acknowledgements(), sample.acknowledgements()) ? State.SLOW_LINK : State.THROTTLED;
+    }
+
+    /** Discards the samples, because no more follow until the next query. */
+    public void clear() {
+        earlierSamples.clear();
+        recentRates.clear();
+    }
+
+    public long getPeakBytesPerSecond() {
+        return recentRates.isEmpty() ? 0 : Collections.max(recentRates);
+    }
+
+    private static boolean isSaturated(Acknowledgements first, Acknowledgements second) {
+        return Sets.union(first.lateHosts(), second.lateHosts()).size() >= MIN_LATE_HOST_COUNT
+                && first.lateCount() + second.lateCount()
+                        >= LATE_PER_TIMELY_ACKNOWLEDGEMENT * (first.timelyCount() + second.timelyCount());
+    }
+}
