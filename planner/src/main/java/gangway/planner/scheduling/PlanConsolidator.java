@@ -67,11 +67,11 @@ final class PlanConsolidator {
             return null;
         }
         double maxWorkPerCore = Math.min(MAX_WORK_PER_CORE, loads.getBacklogNanos());
-        int[] candidates = Arrays.stream(layout.getLiveWorkers())
+        double totalWork = plan.getTotalWork();
+        int[] candidates = Arrays.stream(consolidator.findWorkersWithEnoughRows())
                 .filter(worker -> !avoidedWorkers.contains(worker)
                         && !(loads.getDelayNanos(worker) > 2 * loads.getBacklogNanos())
-                        && plan.getTotalWork() <= maxWorkPerCore * layout.getCoreCount(worker)
-                        && consolidator.holdsEnoughRows(worker))
+                        && totalWork <= maxWorkPerCore * layout.getCoreCount(worker))
                 .toArray();
         return candidates.length == 0 ? null : consolidator.moveStages(loads.selectLeastLoaded(candidates, 1)[0]);
     }
@@ -118,22 +118,45 @@ final class PlanConsolidator {
                         || call.function() == AggregateFunction.ARRAY_AGG);
     }
 
-    private boolean holdsEnoughRows(int worker) {
+    /** Visits each replica once, since a search for each worker's shards would take quadratic time on a large cluster. */
+    private int[] findWorkersWithEnoughRows() {
+        int[] liveWorkers = layout.getLiveWorkers();
+        BitSet workers = WorkerAssigner.toBitSet(liveWorkers);
+        int workerBound = workers.length();
         double rowCount = 0;
-        double remoteRowCount = 0;
-        double transferWork = 0;
+        double[] remoteRowCounts = new double[workerBound];
+        double[] transferWorks = new double[workerBound];
         for (BoundScan scan : movedScans) {
-            BitSet remoteShards = findRemoteShards(scan, worker);
-            if (scan.template().table().getShardCount() == 1 && !remoteShards.isEmpty()) {
-                return false;
+            long tableId = scan.template().table().id();
+            long storedRowCount = 0;
+            long[] localRowCounts = new long[workerBound];
+            for (int shard : scan.shards().stream().toArray()) {
+                int[] replicas = layout.getReadableReplicas(tableId, shard);
+                long shardRowCount = layout.getShardRowCount(tableId, shard);
+                storedRowCount += shardRowCount;
+                for (int replica : replicas) {
+                    if (replica < workerBound) {
+                        localRowCounts[replica] += shardRowCount;
+                    }
+                }
+                if (scan.template().table().getShardCount() == 1) {
+                    workers.and(WorkerAssigner.toBitSet(replicas));
+                }
             }
-            double sentRowCount = scan.rowCount() * computeRowFraction(scan, remoteShards);
             rowCount += scan.rowCount();
-            remoteRowCount += sentRowCount;
-            transferWork += 2 * Costs.estimateTransfer(sentRowCount, estimateRowBytes(scan));
+            double rowBytes = estimateRowBytes(scan);
+            for (int worker : liveWorkers) {
+                double sentRowCount = scan.rowCount()
+                        * ((double) (storedRowCount - localRowCounts[worker]) / (double) Math.max(1, storedRowCount));
+                remoteRowCounts[worker] += sentRowCount;
+                transferWorks[worker] += 2 * Costs.estimateTransfer(sentRowCount, rowBytes);
+            }
         }
-        return remoteRowCount <= MAX_REMOTE_ROW_FRACTION * rowCount
-                && transferWork <= MAX_TRANSFER_FRACTION * exchangeWork;
+        double maxRemoteRowCount = MAX_REMOTE_ROW_FRACTION * rowCount;
+        return workers.stream()
+                .filter(worker -> remoteRowCounts[worker] <= maxRemoteRowCount
+                        && transferWorks[worker] <= MAX_TRANSFER_FRACTION * exchangeWork)
+                .toArray();
     }
 
     private Consolidation moveStages(int worker) {

@@ -1,16 +1,8 @@
 package gangway.planner.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Functions;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Ordering;
 import com.google.common.math.Quantiles;
-import com.google.common.primitives.Ints;
 import gangway.columnar.KeyHash;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 
@@ -60,14 +52,23 @@ final class WorkerLoads {
     /** Returns the {@code count} of {@code workers} with the least {@link #drawLoad load}, except those far above the median of these. */
     int[] selectLeastLoaded(int[] workers, int count) {
         // Concurrent plans change the delays, so each is read once.
-        Map<Integer, Double> loadsByWorker = Maps.toMap(Ints.asList(workers), this::drawLoad);
-        List<Integer> selected =
-                Ordering.natural().onResultOf(Functions.forMap(loadsByWorker)).leastOf(Ints.asList(workers), count);
-        double maxLoad = OVERLOAD_FACTOR * requireNonNull(loadsByWorker.get(selected.get(selected.size() / 2)));
-        return selected.stream()
-                .mapToInt(Integer::intValue)
-                .filter(worker -> requireNonNull(loadsByWorker.get(worker)) <= maxLoad)
+        long[] entries = new long[workers.length];
+        // The bits of a positive float sort like its value.
+        Arrays.setAll(
+                entries,
+                index ->
+                        (long) Float.floatToIntBits((float) drawLoad(workers[index])) << Integer.SIZE | workers[index]);
+        Arrays.sort(entries);
+        int selectedCount = Math.min(count, workers.length);
+        double maxLoad = OVERLOAD_FACTOR * getEntryLoad(entries[selectedCount / 2]);
+        return Arrays.stream(entries, 0, selectedCount)
+                .filter(entry -> getEntryLoad(entry) <= maxLoad)
+                .mapToInt(entry -> (int) entry)
                 .toArray();
+    }
+
+    private static float getEntryLoad(long entry) {
+        return Float.intBitsToFloat((int) (entry >> Integer.SIZE));
     }
 
     /** Returns a random number below 1, which is fixed for {@code worker}. */
