@@ -14,10 +14,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConsolidationTest {
     private static final String WINDOW_QUERY = """
@@ -91,6 +94,19 @@ class ConsolidationTest {
 
         assertThat(hasShuffle(planQuery(createCatalog(4, 1_000_000), sql, Set.of(), _ -> 1e9)))
                 .isEqualTo(expectsShuffle);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The buffers of expressions cannot spill, and the planner does not count them",
+            withExceptions = AssertionError.class)
+    void keepsShuffleAroundVeryWideExpression() {
+        String terms =
+                IntStream.range(0, 200).mapToObj(index -> "gap % 1" + index).collect(Collectors.joining(", "));
+        String sql = WINDOW_QUERY.replace("max(gap)", "max(greatest(" + terms + "))") + " WHERE gap = 5";
+
+        assertThat(hasShuffle(planQuery(createCatalog(4, 200_000), sql, Set.of(), _ -> 1e9)))
+                .isTrue();
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogHistoryTest {
     private static final long TABLE_ID = 1;
@@ -34,11 +35,7 @@ final class CatalogHistoryTest {
 
     @BeforeEach
     void createTable() {
-        for (int index = 0; index < 4; index++) {
-            WorkerIdentity identity =
-                    new WorkerIdentity("worker-" + index, 1, "address" + index, "host" + index, 64, 1);
-            commit(new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE, 1)));
-        }
+        growCluster(4);
         commit(planTable(TABLE_ID, "admin"));
     }
 
@@ -216,6 +213,24 @@ final class CatalogHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A group forgets at the drop that the count was chosen",
+            withExceptions = AssertionError.class)
+    void keepsTheChosenShardCountOfAnUndroppedTable() {
+        commit(planTable(2, "admin", 8));
+        growCluster(16);
+        commit(planTable(3, "admin", 8));
+        appendRows(3, 100, 0);
+        TableDefinition definition = catalog.getTable(3).definition();
+        commit(new CatalogChange.DropRelation(3));
+
+        commit(new CatalogChange.UndropTable(
+                catalog.planTableCreation(definition.applyRename(definition.name()), "admin")));
+
+        assertThat(ShardCountPolicy.planGrowth(catalog, 0)).containsOnlyKeys(2L);
+    }
+
+    @Test
     void boundsTheDefinitionsOfDroppedTables() {
         AttributeChange comment = new AttributeChange.SetComment(ObjectAttributes.WHOLE_OBJECT, "x".repeat(1 << 20));
         for (long tableId = 2; tableId <= 200; tableId++) {
@@ -341,13 +356,25 @@ final class CatalogHistoryTest {
                 StoredTable.listViews(catalog, TABLE_ID).getFirst().listWrites(0), StoredWrite::writeId);
     }
 
+    private void growCluster(int workerCount) {
+        for (int index = catalog.workers().size(); index < workerCount; index++) {
+            WorkerIdentity identity =
+                    new WorkerIdentity("worker-" + index, 1, "address" + index, "host" + index, 64, 1);
+            commit(new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE, 1)));
+        }
+    }
+
     private CatalogChange planTable(long tableId, String owner) {
+        return planTable(tableId, owner, 1);
+    }
+
+    private CatalogChange planTable(long tableId, String owner, int shardCount) {
         return catalog.planTableCreation(
                 new TableDefinition(
                         tableId,
                         new QualifiedName("public", "table_" + tableId),
                         List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
-                        new Distribution.Hashed(List.of(0), 1)),
+                        new Distribution.Hashed(List.of(0), shardCount)),
                 owner);
     }
 

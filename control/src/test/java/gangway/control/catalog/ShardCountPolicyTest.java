@@ -10,6 +10,7 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ShardCountPolicyTest {
     private Catalog catalog = Catalog.INITIAL;
@@ -25,6 +26,21 @@ final class ShardCountPolicyTest {
 
         assertThat(ShardCountPolicy.planGrowth(catalog, 0))
                 .isEqualTo(Map.of(2L, new Distribution.Hashed(List.of(0), 16)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A group does not record the tables that precede its first default one",
+            withExceptions = AssertionError.class)
+    void keepsAChosenCountThatLaterBecomesTheDefault() {
+        growCluster(4);
+        createTable(1, new Distribution.Hashed(List.of(0), 16));
+        growCluster(16);
+        createTable(2, new Distribution.Hashed(List.of(0), 16));
+
+        growCluster(32);
+
+        assertThat(ShardCountPolicy.planGrowth(catalog, 0)).containsOnlyKeys(2L);
     }
 
     private void createTable(long tableId, Distribution distribution) {
