@@ -39,8 +39,8 @@ final class WorkerWarmUp implements AutoCloseable {
     /** The query memory of each temporary worker. It comes from the collector's headroom, not from the real worker's pool. */
     private static final long MEMORY_BYTES = 128L << 20;
 
-    /** A worker with less heap beyond its {@code --memory} does not warm up. */
-    private static final long MIN_HEADROOM_BYTES = 1L << 30;
+    /** A worker with less heap beyond its {@code --memory} does not warm up. A heap of 1.5 GiB has this much by default. */
+    private static final long MIN_HEADROOM_BYTES = 5 * MEMORY_BYTES;
 
     private final NodeConfig config;
     private final WorkerOptions options;
