@@ -13,6 +13,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.state.AdmissionPass;
 import gangway.control.state.UnsupportedLogException;
 import gangway.manager.raft.DiskWrite;
+import gangway.manager.raft.OutdatedLeaderException;
 import gangway.manager.raft.OutgrownLogException;
 import gangway.manager.raft.PeerMessage;
 import gangway.manager.raft.RaftPacket;
@@ -24,6 +25,7 @@ import gangway.node.NodeConfig;
 import gangway.node.options.StartupException;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.managers.ManagerChange;
+import gangway.rpc.managers.ManagerList;
 import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
@@ -95,6 +97,7 @@ public final class ManagerNode implements AutoCloseable {
         endpoint.onRequest(ManagerChange.class, (_, change) -> changeManager(change));
         LinkMonitor.answerProbes(endpoint);
         endpoint.onMessage(ManagerMessage.class, this::handleMessage);
+        endpoint.onMessage(ManagerList.class, this::handleNodeList);
         endpoint.onBlockingRequest(ErasureProgress.Request.class, (_, _) -> readErasureProgress());
         endpoint.onConnectionLost(peer -> handleEvent(replica -> {
             replica.raft().onConnectionLost(peer.toString());
@@ -118,6 +121,7 @@ public final class ManagerNode implements AutoCloseable {
         if (openReplica == null) {
             ControllerHost controller = new ControllerHost(config.name(), endpoint, peers, this::getTimeMillis);
             openReplica = ManagerReplica.open(config.dataDirectory(), group, controller, getTimeMillis());
+            membership.replayNodeLists(openReplica.raft());
         }
     }
 
@@ -127,6 +131,10 @@ public final class ManagerNode implements AutoCloseable {
         } catch (IOException exception) {
             LOG.warn("Cannot close the Raft log: {}", exception.toString());
         }
+    }
+
+    private synchronized void handleNodeList(NodeAddress sender, ManagerList list) {
+        membership.onNodeList(sender, list);
     }
 
     private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
@@ -142,8 +150,10 @@ public final class ManagerNode implements AutoCloseable {
             applyToReplica(replica -> replica.raft().resumeTransfers());
         }
         applyToReplica(replica -> {
-            membership.onMessage(sender, message, replica.controller().getClusterId());
-            replica.controller().onMessage(sender, message);
+            if (membership.admitMessage(replica.raft(), sender, message)) {
+                membership.onMessage(sender, message, replica.controller().getClusterId());
+                replica.controller().onMessage(sender, message);
+            }
         });
         scheduleStep();
     }
@@ -262,6 +272,8 @@ public final class ManagerNode implements AutoCloseable {
         } else if ((cause instanceof AdmissionPass.UnloggedGrantsException || cause instanceof OutgrownLogException)
                 && tryDiscardState()) {
             LOG.warn("Copying the leader's state, because {}", cause.getMessage());
+        } else if (cause instanceof OutdatedLeaderException) {
+            LOG.warn("No longer acting as the only manager, because {}", cause.getMessage());
         } else if (cause instanceof UnsupportedLogException) {
             NodeCommand.exitWithError(requireNonNull(cause.getMessage()));
         } else {
@@ -358,7 +370,12 @@ public final class ManagerNode implements AutoCloseable {
                         "Waiting for ALTER CLUSTER ADD MANAGER '{}', because the managers are {}",
                         group.self(),
                         voters);
-            case AWAITING_MEMBERS -> LOG.info("Waiting for a majority of the other managers in {}", voters);
+            case AWAITING_MEMBERS ->
+                LOG.info(
+                        "Waiting for {}",
+                        voters.size() == 1
+                                ? "other managers, or a worker or coordinator that knows none"
+                                : "a majority of the other managers in " + voters);
             case QUORUM_LOST ->
                 LOG.warn(
                         "Most managers have an empty or damaged data directory; if this persists, see \"gangway recover --help\"");

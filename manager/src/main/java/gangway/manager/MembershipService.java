@@ -1,8 +1,11 @@
 package gangway.manager;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ManagerMessage;
+import gangway.manager.raft.KnownGroup;
 import gangway.manager.raft.Membership;
 import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.RaftReplica;
@@ -10,13 +13,18 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.managers.ManagerChange;
 import gangway.rpc.managers.ManagerList;
 import gangway.transport.NodeAddress;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers requests to change the managers, and tells the other nodes the result. Confined to the manager's lock. */
 final class MembershipService {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
     private static final long DEAD_WORKER_INTERVAL_MILLIS = 10_000;
 
     private final RpcEndpoint endpoint;
@@ -25,6 +33,11 @@ final class MembershipService {
     private final Set<NodeAddress> connectedNodes = new HashSet<>();
 
     private final Set<NodeAddress> informedNodes = new HashSet<>();
+
+    /** The list that each node has sent on its current connection. */
+    private final Map<NodeAddress, KnownGroup> groupsByNode = new HashMap<>();
+
+    private final Set<NodeAddress> refusedNodes = new HashSet<>();
     private @Nullable ManagerList announcedList;
     private long nextDeadWorkerMillis;
 
@@ -43,7 +56,40 @@ final class MembershipService {
         }
     }
 
+    void onNodeList(NodeAddress sender, ManagerList list) {
+        groupsByNode.put(
+                sender, new KnownGroup(list.clusterId(), list.generation(), list.logIndex(), list.addresses()));
+    }
+
+    /** Returns whether to handle {@code message}. A node's list precedes only its heartbeats and renewals, which it needs for all else. */
+    boolean admitMessage(RaftReplica raft, NodeAddress sender, ManagerMessage message) {
+        if (!(message instanceof ManagerMessage.Heartbeat || message instanceof ManagerMessage.Renewal)) {
+            return !refusedNodes.contains(sender);
+        }
+        KnownGroup group = groupsByNode.get(sender);
+        if (raft.admitNode(group)) {
+            refusedNodes.remove(sender);
+            return true;
+        }
+        if (refusedNodes.add(sender)) {
+            LOG.warn(
+                    "Not acting as the only manager for node {}, which knows the later managers {}. Start them, or force a recovery if they are lost. For a new cluster, give that node an empty data directory, and restart this manager.",
+                    sender,
+                    requireNonNull(group).addresses());
+        }
+        return false;
+    }
+
+    /** Tells a replica that has just opened what the connected nodes know, before one that knows nothing could activate it. */
+    void replayNodeLists(RaftReplica raft) {
+        groupsByNode.values().forEach(group -> {
+            var _ = raft.admitNode(group);
+        });
+    }
+
     void onConnectionLost(NodeAddress peer) {
+        groupsByNode.remove(peer);
+        refusedNodes.remove(peer);
         connectedNodes.remove(peer);
         informedNodes.remove(peer);
     }

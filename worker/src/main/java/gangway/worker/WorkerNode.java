@@ -131,6 +131,7 @@ public final class WorkerNode implements AutoCloseable {
         LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses, /* isWorker= */ true);
         queries = new QueryRegistry(
                 endpoint,
+                managers,
                 links,
                 new SpeedMeter(timer, scheduler, links),
                 controller,

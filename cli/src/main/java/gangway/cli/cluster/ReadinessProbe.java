@@ -32,6 +32,7 @@ final class ReadinessProbe {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(15);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int ACCEPT_TIMEOUT_MILLIS = 5000;
     private static final int POLL_BACKOFF_DIVISOR = 50;
     private static final int REPORTED_LOG_LINES = 15;
     private static final String RUNNING_NODES_SQL = "SELECT name FROM gangway.nodes WHERE state <> 'dead'";
@@ -50,9 +51,17 @@ final class ReadinessProbe {
         return startedProcesses.values().stream().map(Process::toHandle).toList();
     }
 
+    /** A manager binds its port before it opens its files, but accepts and closes a connection only afterwards. */
     void awaitListening(LocalNode node) throws IOException, InterruptedException {
-        awaitSuccess(
-                node, () -> new Socket(node.host(), node.sqlPort() == null ? node.port() : node.sqlPort()).close());
+        awaitSuccess(node, () -> {
+            try (Socket socket = new Socket(node.host(), node.sqlPort() == null ? node.port() : node.sqlPort())) {
+                if (node.role() == NodeRole.MANAGER) {
+                    socket.setSoTimeout(ACCEPT_TIMEOUT_MILLIS);
+                    socket.shutdownOutput();
+                    socket.getInputStream().readAllBytes();
+                }
+            }
+        });
     }
 
     /**

@@ -141,8 +141,19 @@ final class ManagerChangeTest {
 
             for (String directoryName : List.of("old", "empty")) {
                 cluster.executeSql("INSERT INTO lanes VALUES (2)");
+                List<String> otherManagers = List.of("manager-1", "manager-2");
+                otherManagers.forEach(cluster::pauseNode);
                 ProcessHandle process = startManager(cluster, directoryName, founder.port(), founder.formatAddress());
                 try {
+                    waitUntilAsserted(() -> assertThat(cluster.getDirectory().resolve(directoryName + ".log"))
+                            .content()
+                            .containsPattern("Not acting as the only manager|Leading"));
+                    // An only manager would lead 1 s after its start.
+                    Thread.sleep(2000);
+                    assertThat(cluster.getDirectory().resolve(directoryName + ".log"))
+                            .content()
+                            .doesNotContain("Leading");
+                    otherManagers.forEach(cluster::resumeNode);
                     waitUntilAsserted(() -> assertThat(cluster.getDirectory().resolve(directoryName + ".log"))
                             .content()
                             .containsPattern("Following the leader|Leading"));
@@ -157,6 +168,16 @@ final class ManagerChangeTest {
                 }
             }
             assertThat(cluster.queryRows("SELECT sum(id) FROM lanes")).containsExactly("5");
+        }
+    }
+
+    @Test
+    void reportsAManagerThatCannotOpenItsDirectory() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            cluster.killNode("manager-0");
+            Files.createFile(Path.of(cluster.getNode("manager-0").dataDirectory(), "recovery.unfinished"));
+
+            assertThatCode(() -> cluster.startNode("manager-0")).hasMessageContaining("manager-0 exited with status");
         }
     }
 

@@ -380,7 +380,7 @@ public final class ControlPlane {
         switch (effect) {
             case CoordinatorEffect.SendToManager send -> {
                 if (!(send.message() instanceof ManagerMessage.Renewal && areRenewalsSuspended())) {
-                    endpoint.send(NodeAddress.parse(send.address()), send.message());
+                    managers.sendMessage(send.address(), send.message());
                 }
             }
             case CoordinatorEffect.SendToWorker send ->

@@ -211,6 +211,10 @@ final class MicroRaftDriver {
         runTasks();
     }
 
+    void advanceClock(long nowMillis) {
+        scheduler.advanceClock(nowMillis);
+    }
+
     void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
         scheduler.extendHeartbeatTimeout(durationMillis, nowMillis);
     }

@@ -78,6 +78,12 @@ final class MicroRaftScheduler implements RaftNodeExecutor {
         }
     }
 
+    /** Advances the clock but no timer, so that a silent leader no longer makes the node refuse pre-votes. */
+    void advanceClock(long nowMillis) {
+        skippedMillis += Math.min(nowMillis - lastRealMillis, MAX_STEP_MILLIS);
+        lastRealMillis = nowMillis;
+    }
+
     void extendHeartbeatTimeout(long durationMillis, long nowMillis) {
         if (nowMillis + durationMillis >= extensionEndMillis) {
             extensionMillis = durationMillis;

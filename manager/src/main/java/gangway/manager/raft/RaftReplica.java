@@ -3,7 +3,7 @@ package gangway.manager.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import gangway.manager.raft.Membership.Role;
 import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.PeerMessage.Append;
@@ -298,6 +298,8 @@ public final class RaftReplica {
             // MicroRaft would elect a lone voter that is still replaying the start of the log.
             if (rejoin == null || !log.getMembership().isOnlyVoter(config.self())) {
                 driver.advanceTime(nowMillis);
+            } else {
+                driver.advanceClock(nowMillis);
             }
             log.finishCompaction();
             driver.compactLog(config.compactionBytes());
@@ -331,6 +333,27 @@ public final class RaftReplica {
         if (driver != null) {
             driver.extendHeartbeatTimeout(durationMillis, nowMillis);
         }
+    }
+
+    /**
+     * Returns whether a worker or coordinator that knows {@code group}, or no group if that is null, may be served. An only member
+     * cannot tell from its disk that the group has grown, so it becomes active only for such a node, and serves none that knows better.
+     */
+    public boolean admitNode(@Nullable KnownGroup group) {
+        if (group == null || !isAlone() || !group.hasOutgrown(log.getMembership(), getGeneration())) {
+            if (rejoin != null) {
+                rejoin.recordNodeContact();
+            }
+            return true;
+        }
+        // A stray node of another cluster must not stop this one.
+        if (identity.getClusterId() == 0 || identity.getClusterId() == group.clusterId()) {
+            if (rejoin == null) {
+                throw new OutdatedLeaderException(group);
+            }
+            rejoin.recordLaterGroup(group);
+        }
+        return false;
     }
 
     public void onConnectionLost(String member) {
@@ -507,11 +530,14 @@ public final class RaftReplica {
             adoptTerm(currentRejoin.startFencing(getTerm()));
         }
         if (nowMillis - startMillis >= LONE_START_DELAY_MILLIS) {
-            currentRejoin.permitStartAlone();
+            currentRejoin.endLoneStartDelay();
         }
         broadcastMessage(
                 new Probe(getTerm(), round.getNonce(), /* hasMajority= */ false),
-                Sets.union(currentRejoin.listContacts(), ImmutableSet.copyOf(peers.listResponsive(nowMillis))));
+                ImmutableSet.copyOf(Iterables.concat(
+                        currentRejoin.listContacts(),
+                        currentRejoin.getReportedMembers(),
+                        peers.listResponsive(nowMillis))));
     }
 
     private long createNonce() {

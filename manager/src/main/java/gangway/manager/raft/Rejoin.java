@@ -35,7 +35,11 @@ final class Rejoin {
     private ProbeRound round;
     private int fenceTerm = NOT_FENCED;
     private Membership membership;
-    private boolean mayStartAlone;
+    private boolean isLoneStartDelayOver;
+    private boolean hasNodeContact;
+
+    /** The members of a later group, which a node has reported although the disk lists only this member. */
+    private List<String> reportedMembers = List.of();
 
     /** The end of the log that has {@link #membership}. */
     private LogPosition membershipPosition;
@@ -142,11 +146,25 @@ final class Rejoin {
     }
 
     /** Ends the period in which an only member waits for members that its disk does not list. */
-    void permitStartAlone() {
-        mayStartAlone = true;
+    void endLoneStartDelay() {
+        isLoneStartDelayOver = true;
+    }
+
+    /** Records the contact of a worker or coordinator that knows no later group. */
+    void recordNodeContact() {
+        hasNodeContact = true;
+    }
+
+    void recordLaterGroup(KnownGroup group) {
+        reportedMembers = group.addresses();
+    }
+
+    List<String> getReportedMembers() {
+        return reportedMembers;
     }
 
     boolean hasAllReplies() {
+        boolean mayStartAlone = isLoneStartDelayOver && hasNodeContact && reportedMembers.isEmpty();
         return (mayStartAlone || !membership.isOnlyMember(self))
                 && round.getRepliesByMember().keySet().containsAll(listExpectedMembers());
     }

@@ -2,7 +2,6 @@ package gangway.manager.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.VerifyException;
 import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.raft.SimulatedGroup.Member;
@@ -10,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the members, and planned stops. Random schedules rarely reach the cases with stale disks. */
 final class MembershipTest {
@@ -197,6 +195,7 @@ final class MembershipTest {
         leader.crash();
         group.runFor(3000);
         group.isIdle = true;
+        group.areNodesInformed = false;
         group.isolateMember(leader);
         leader.restartFrom(loneState);
         for (int count = 0; count < 5; count++) {
@@ -217,14 +216,54 @@ final class MembershipTest {
     }
 
     @Test
+    void loneFounderVotesWhileItReplaysItsOwnTime() {
+        startGroup(1, 2);
+        leader.seeds = List.of("m0", "m1");
+        group.runFor(200);
+        addMember(1);
+        leader.restartFrom(StoredState.INITIAL);
+        group.isLost = message -> message instanceof PeerMessage.Append
+                && leader.disk.getDurableState().getLastPosition().index() > 0;
+        group.runFor(5000);
+        assertThat(leader.replica.getStatus()).isEqualTo(Status.CATCHING_UP);
+
+        group.isLost = _ -> false;
+
+        group.assertCatchUpAndProgress();
+    }
+
+    @Test
     void loneFounderThatHasLedFromAnEmptyDiskWithoutCommandsRejoins() {
         restartLoneFounderCutOffWithEmptyDisk(/* isIdle= */ true);
     }
 
     @Test
-    @ExpectedToFail(value = "former-only-manager-starts-a-second-group", withExceptions = VerifyException.class)
     void loneFounderThatIsCutOffWithAnEmptyDiskFoundsNoCluster() {
         restartLoneFounderCutOffWithEmptyDisk(/* isIdle= */ false);
+    }
+
+    @Test
+    void loneFounderWithAnOldDiskStopsLeadingForAnInformedNode() {
+        startGroup(1, 3);
+        StoredState loneState = leader.disk.getDurableState();
+        addMember(1);
+        addMember(2);
+        group.isIdle = true;
+        group.areNodesInformed = false;
+        group.isolateMember(leader);
+        leader.restartFrom(loneState);
+        group.runFor(5000);
+        KnownGroup otherCluster = new KnownGroup(-1, 0, Long.MAX_VALUE, List.of("m0", "m1", "m2"));
+        assertThat(leader.replica.admitNode(otherCluster)).isFalse();
+        assertThat(leader.replica.getStatus()).isEqualTo(Status.LEADING);
+
+        group.areNodesInformed = true;
+        group.isIdle = false;
+        group.runFor(5000);
+
+        assertThat(leader.replica.getStatus()).isEqualTo(Status.AWAITING_MEMBERS);
+        group.healLinks();
+        group.assertCatchUpAndProgress();
     }
 
     private void restartLoneFounderCutOffWithEmptyDisk(boolean isIdle) {
@@ -233,6 +272,7 @@ final class MembershipTest {
         addMember(2);
         group.isolateMember(leader);
         group.isIdle = isIdle;
+        group.areNodesInformed = !isIdle;
         leader.restartFrom(StoredState.INITIAL);
         group.runFor(5000);
 

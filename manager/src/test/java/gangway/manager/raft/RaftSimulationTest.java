@@ -143,8 +143,7 @@ final class RaftSimulationTest {
             boolean areAllEmpty = activeRollbacks.stream()
                     .allMatch(rollback -> rollback.state().equals(StoredState.INITIAL));
             // A change can leave three voters, and a lone voter has no protection.
-            int maxRollbackCount =
-                    changesMembers ? (group.canLoseDisk(copy.state()) ? 1 : 0) : group.members.size() / 2;
+            int maxRollbackCount = changesMembers ? (group.canLoseDisk() ? 1 : 0) : group.members.size() / 2;
             if (activeRollbacks.size() <= maxRollbackCount && (areAllEmpty || activeRollbacks.size() == 1)) {
                 copy.member().restartFrom(copy.state());
             } else {

@@ -251,6 +251,10 @@ final class SimulatedGroup {
     /** Whether every follower has a higher priority than its leader. */
     boolean prefersFollowers;
 
+    /** Whether the workers and coordinators, which reach every member, know the latest committed membership. */
+    boolean areNodesInformed = true;
+
+    private KnownGroup knownGroup;
     private final int founderCount;
     private final boolean[][] isLinkCut;
     private final PriorityQueue<Delivery> deliveries =
@@ -325,8 +329,21 @@ final class SimulatedGroup {
         if (prefersFollowers) {
             member.replica.setPriority(member.replica.getStatus() == RaftReplica.Status.LEADING ? 0 : 1);
         }
+        try {
+            var _ = member.replica.admitNode(areNodesInformed ? knownGroup : null);
+        } catch (OutdatedLeaderException _) {
+            member.restart();
+        }
         member.replica.onTick(nowMillis);
         if (member.replica.getStatus() == RaftReplica.Status.LEADING) {
+            Membership membership = member.replica.getMembership();
+            if (!committedValues.isEmpty() && membership.index() > (knownGroup == null ? 0 : knownGroup.logIndex())) {
+                knownGroup = new KnownGroup(
+                        committedValues.getFirst(),
+                        member.replica.getGeneration(),
+                        membership.index(),
+                        membership.listAddresses());
+            }
             committedChangeIndexes.add(member.replica.getMembership().index());
             maxVoterCount = Math.max(
                     maxVoterCount, member.replica.getMembership().listVoters().size());
@@ -385,11 +402,9 @@ final class SimulatedGroup {
         return committedChangeIndexes.size();
     }
 
-    /** Returns false while the group has one voter, or if {@code state} is from then and so would never ask another member. */
-    boolean canLoseDisk(StoredState state) {
-        return founderCount > 1
-                || (maxVoterCount > 1
-                        && state.findMembership(List.of()).listVoters().size() > 1);
+    /** Returns false while the group has one voter. */
+    boolean canLoseDisk() {
+        return founderCount > 1 || maxVoterCount > 1;
     }
 
     /** Forced recovery relies on this. */

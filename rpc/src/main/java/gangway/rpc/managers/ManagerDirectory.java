@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import gangway.columnar.DiskFiles;
+import gangway.control.protocol.ManagerMessage;
 import gangway.node.NodeConfig;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.codec.Codec;
@@ -32,6 +33,7 @@ public final class ManagerDirectory {
 
     private record StoredList(Set<String> configuredAddresses, ManagerList list) {}
 
+    private final RpcEndpoint endpoint;
     private final Path file;
     private final Set<String> configuredAddresses;
     private final List<Consumer<List<String>>> listeners = new CopyOnWriteArrayList<>();
@@ -39,14 +41,20 @@ public final class ManagerDirectory {
     private volatile @Nullable ManagerList learnedList;
     private volatile List<NodeAddress> addresses;
 
+    /** The latest list, even if a changed option overrides it, unless that option has only one manager. */
+    private volatile @Nullable ManagerList knownList;
+
     /** {@code clusterId} is 0 unless the node's directory is bound to a cluster. */
     public ManagerDirectory(NodeConfig config, RpcEndpoint endpoint, long clusterId) {
+        this.endpoint = endpoint;
         file = config.dataDirectory().resolve("managers");
         configuredAddresses = ImmutableSet.copyOf(Lists.transform(config.managers(), NodeAddress::toString));
         addresses = config.managers();
         StoredList stored = readFile();
         if (stored != null && stored.configuredAddresses().equals(configuredAddresses)) {
             adoptList(stored.list());
+        } else if (stored != null && addresses.size() > 1) {
+            knownList = stored.list();
         }
         endpoint.onMessage(ManagerList.class, (sender, list) -> onList(sender, list, clusterId));
     }
@@ -57,6 +65,17 @@ public final class ManagerDirectory {
 
     public List<String> formatAddresses() {
         return addresses.stream().map(NodeAddress::toString).toList();
+    }
+
+    /** Precedes each heartbeat and renewal with the known list, from which a manager with an old or empty disk learns that it is not alone. */
+    public void sendMessage(String address, Object message) {
+        NodeAddress receiver = NodeAddress.parse(address);
+        ManagerList list = knownList;
+        if (list != null
+                && (message instanceof ManagerMessage.Heartbeat || message instanceof ManagerMessage.Renewal)) {
+            endpoint.send(receiver, list);
+        }
+        endpoint.send(receiver, message);
     }
 
     /** {@code listener} gets each later list, on an I/O thread. Add it before the endpoint starts. */
@@ -78,6 +97,7 @@ public final class ManagerDirectory {
 
     private void adoptList(ManagerList list) {
         learnedList = list;
+        knownList = list;
         addresses = list.addresses().stream().map(NodeAddress::parse).toList();
     }
 

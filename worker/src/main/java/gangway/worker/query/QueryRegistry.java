@@ -13,6 +13,7 @@ import gangway.control.worker.WorkerController;
 import gangway.control.worker.WorkerEffect;
 import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.managers.ManagerDirectory;
 import gangway.rpc.query.KeepAlive;
 import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.QueryMessage.CancelQuery;
@@ -58,6 +59,7 @@ public final class QueryRegistry {
     }
 
     private final RpcEndpoint endpoint;
+    private final ManagerDirectory managers;
     private final LinkMonitor links;
     private final SpeedMeter speedMeter;
     private final LinkRateMeter linkRateMeter;
@@ -81,6 +83,7 @@ public final class QueryRegistry {
     /** Registers the message handlers with {@code endpoint}. */
     public QueryRegistry(
             RpcEndpoint endpoint,
+            ManagerDirectory managers,
             LinkMonitor links,
             SpeedMeter speedMeter,
             WorkerController controller,
@@ -88,6 +91,7 @@ public final class QueryRegistry {
             ThreadAccounting threads,
             MembershipListener membershipListener) {
         this.endpoint = endpoint;
+        this.managers = managers;
         this.links = links;
         this.speedMeter = speedMeter;
         linkRateMeter = new LinkRateMeter(services.sendWindow(), controller, links);
@@ -331,7 +335,7 @@ public final class QueryRegistry {
     private void performEffect(WorkerEffect effect, List<Runnable> deferredActions) {
         switch (effect) {
             case WorkerEffect.Send send ->
-                deferredActions.add(() -> endpoint.send(NodeAddress.parse(send.address()), send.message()));
+                deferredActions.add(() -> managers.sendMessage(send.address(), send.message()));
             case WorkerEffect.Registered(int workerIndex, long clusterId) -> {
                 ownWorkerIndex = workerIndex;
                 endpoint.setClusterId(clusterId);
