@@ -126,6 +126,30 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "GD3: each column of the assignment is a use", withExceptions = SQLException.class)
+    void mergeClauseThatNoRowTakesDoesNotRunItsRowSubquery() throws SQLException {
+        client.execute("""
+                MERGE INTO orders o USING lines l ON l.id = o.id
+                WHEN MATCHED AND l.quantity = 0 THEN DELETE
+                WHEN MATCHED THEN UPDATE SET (id, is_checked) = (SELECT 10 / l.quantity, true FROM lines m WHERE m.id = l.id)""");
+
+        client.assertRows("SELECT id FROM orders", "10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The merged column is not derived from the keys", withExceptions = SQLException.class)
+    void mergedColumnOfAFullJoinReadsTheGroupedColumns() throws SQLException {
+        client.assertRows(
+                "SELECT id FROM orders o FULL JOIN lines l USING (id) GROUP BY o.id, l.id ORDER BY 1", "1", "2", "3");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a name can precede .*", withExceptions = SQLException.class)
+    void starExpandsTheResultOfAFunction() throws SQLException {
+        client.assertRows("SELECT key FROM (SELECT (json_each('{\"a\": 1}')).*) fields", "a");
+    }
+
+    @Test
     @ExpectedToFail(value = "KQ12: a computed outer key has no safe source", withExceptions = AssertionError.class)
     void subqueryDoesNotFilterRowsThatNoComputedKeyMatches() {
         assertSucceeds(
