@@ -191,6 +191,7 @@ class BackupVersionsTest {
                 "CREATE TABLE books.calls (port int REFERENCES books.ports NOT ENFORCED)",
                 "CREATE MATERIALIZED VIEW books.intact AS SELECT count(*) FROM books.ports",
                 "CREATE MATERIALIZED VIEW books.lost AS SELECT 1 AS n",
+                "CREATE MATERIALIZED VIEW books.pending AS SELECT 1 AS n WITH NO DATA",
                 "CREATE SNAPSHOT december FOR SCHEMA books");
         runCommand("backup", Destination.LOCATION).requireSuccess();
         server.getStore()
@@ -209,6 +210,10 @@ class BackupVersionsTest {
         cluster.executeSql("REFRESH MATERIALIZED VIEW books.intact");
         assertThat(cluster.queryRows("SELECT * FROM books.intact, december_books.intact"))
                 .containsExactly("3|2");
+        assertThatThrownBy(() -> cluster.queryRows("TABLE books.pending"))
+                .hasMessageContaining("has not been populated");
+        assertThatThrownBy(() -> cluster.queryRows("TABLE december_books.pending"))
+                .hasMessageContaining("does not exist");
     }
 
     @Test

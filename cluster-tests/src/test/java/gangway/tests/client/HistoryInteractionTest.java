@@ -46,6 +46,44 @@ class HistoryInteractionTest extends ClientTestBase {
     }
 
     @Test
+    void restoresOnlyTheColumnsThatExistedAtThatTime() throws Exception {
+        client.execute("CREATE TABLE berths AS SELECT 1 AS id", "ALTER TABLE berths ADD depth int DEFAULT 12");
+        String time = TimeTravelTest.captureTime(client);
+        client.execute("ALTER TABLE berths ADD later int DEFAULT 7", "ALTER TABLE berths DROP later, DROP depth");
+
+        client.execute("RESTORE TABLE berths " + time);
+
+        client.assertRows("TABLE berths", "1|12");
+    }
+
+    @Test
+    void refusesToSetTheOptionsOfATableOfTheSelectedSnapshot() throws Exception {
+        client.execute(
+                "CREATE TABLE cranes (id int)", "CREATE SNAPSHOT quay FOR TABLE cranes", "SET gangway.snapshot = quay");
+
+        client.assertError("25006", "ALTER TABLE cranes SET (shards = 5)");
+        client.assertError("25006", "ALTER TABLE cranes SET (history_retention = '1 day')");
+    }
+
+    @Test
+    void refusesAPastReadOfAMaterializedViewThatHadNoData() throws Exception {
+        client.execute(
+                "CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n WHERE false WITH NO DATA",
+                "CREATE SNAPSHOT created FOR TABLE totals",
+                "REFRESH MATERIALIZED VIEW totals",
+                "CREATE SNAPSHOT refreshed FOR TABLE totals",
+                "REFRESH MATERIALIZED VIEW totals WITH NO DATA");
+        String emptiedTime = TimeTravelTest.captureTime(client);
+        client.execute("REFRESH MATERIALIZED VIEW totals");
+
+        client.assertError("55000", "SELECT * FROM totals FOR SNAPSHOT created");
+        client.assertRows("SELECT count(*) FROM totals FOR SNAPSHOT refreshed", "0");
+        client.assertError("55000", "SELECT * FROM totals " + emptiedTime);
+        client.execute("DROP MATERIALIZED VIEW totals");
+        client.assertError("55000", "SELECT * FROM totals FOR SNAPSHOT created");
+    }
+
+    @Test
     void refusesARequestIdWithAnotherSnapshot() throws Exception {
         client.execute(
                 "CREATE TABLE balances AS SELECT 1 AS amount",

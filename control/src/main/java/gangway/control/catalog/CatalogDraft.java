@@ -83,6 +83,7 @@ final class CatalogDraft {
         View old = views.get(view.definition().id());
         viewIndex = (old == null ? viewIndex : viewIndex.removeView(old)).addViews(List.of(view));
         views.put(view.definition().id(), view);
+        history.recordView(view);
     }
 
     void removeView(View view) {

@@ -2,6 +2,7 @@ package gangway.control.catalog;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,16 +11,35 @@ import org.jspecify.annotations.Nullable;
  * @param endMicros exclusive; {@code Long.MAX_VALUE} for the current epoch
  * @param table the table just before {@code endMicros}, whose files are no longer compacted; null for the current epoch
  * @param peakRowCount the most rows that the table had before a deletion, for estimates
+ * @param additionMicrosByColumnId when each column was added that the table lacked at {@code startMicros}
+ * @param isPopulated false while the table is a materialized view {@code WITH NO DATA}, whose change ends an epoch too
  */
 public record Epoch(
-        long startMicros, long endMicros, @Nullable Table table, DeletedRows deletedRows, long peakRowCount) {
+        long startMicros,
+        long endMicros,
+        @Nullable Table table,
+        DeletedRows deletedRows,
+        long peakRowCount,
+        Map<Integer, Long> additionMicrosByColumnId,
+        boolean isPopulated) {
     static Epoch createCurrent(long startMicros, Table table) {
+        return createCurrent(startMicros, table, /* isPopulated= */ true);
+    }
+
+    static Epoch createCurrent(long startMicros, Table table, boolean isPopulated) {
         return new Epoch(
                 startMicros,
                 Long.MAX_VALUE,
                 null,
                 DeletedRows.createEmpty(table.definition().getShardCount()),
-                0);
+                0,
+                Map.of(),
+                isPopulated);
+    }
+
+    /** Returns whether a column of the epoch's last definition already existed at {@code timeMicros}. */
+    public boolean hasColumnAt(int columnId, long timeMicros) {
+        return additionMicrosByColumnId.getOrDefault(columnId, startMicros) <= timeMicros;
     }
 
     public boolean containsTime(long timeMicros) {
@@ -48,14 +68,35 @@ public record Epoch(
                         .withHistory(WriteHistory.EMPTY)
                         .withAttributes(lastTable.attributes().retainOwnerAndSequences()),
                 deletedRows,
-                peakRowCount);
+                peakRowCount,
+                additionMicrosByColumnId,
+                isPopulated);
+    }
+
+    Epoch addColumn(int columnId, long timeMicros) {
+        return new Epoch(
+                startMicros,
+                endMicros,
+                table,
+                deletedRows,
+                peakRowCount,
+                PersistentMaps.toSortedMap(additionMicrosByColumnId).plus(columnId, timeMicros),
+                isPopulated);
     }
 
     Epoch withDeletedRows(DeletedRows newDeletedRows) {
-        return new Epoch(startMicros, endMicros, table, newDeletedRows, peakRowCount);
+        return new Epoch(
+                startMicros, endMicros, table, newDeletedRows, peakRowCount, additionMicrosByColumnId, isPopulated);
     }
 
     Epoch raisePeakRowCount(long rowCount) {
-        return new Epoch(startMicros, endMicros, table, deletedRows, Math.max(peakRowCount, rowCount));
+        return new Epoch(
+                startMicros,
+                endMicros,
+                table,
+                deletedRows,
+                Math.max(peakRowCount, rowCount),
+                additionMicrosByColumnId,
+                isPopulated);
     }
 }

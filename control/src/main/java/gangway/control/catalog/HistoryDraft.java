@@ -8,6 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,25 @@ final class HistoryDraft {
                 linkConvertedColumn(history, old.definition(), definition, column);
             }
         }
+        for (ColumnDefinition column : definition.columns()) {
+            if (old.definition().getColumnIndex(column.id()) < 0) {
+                history.replaceLastEpoch(history.epochs.getLast().addColumn(column.id(), timeMicros));
+            }
+        }
+    }
+
+    /** Takes every change of a view. A materialized one has the id of its table. */
+    void recordView(View view) {
+        TableHistoryDraft history = view.definition().materialization() == null
+                ? null
+                : findTable(view.definition().id());
+        if (history != null && history.epochs.getLast().isPopulated() != isPopulated(view)) {
+            history.endsEpoch = true;
+        }
+    }
+
+    private static boolean isPopulated(@Nullable View view) {
+        return view == null || view.definition().materialization() != ViewDefinition.Materialization.UNPOPULATED;
     }
 
     void recordTruncation(Table table) {
@@ -232,7 +252,7 @@ final class HistoryDraft {
         }
         Table table = catalog.tables.get(history.tableId);
         if (table != null) {
-            history.epochs.add(Epoch.createCurrent(timeMicros, table));
+            history.epochs.add(Epoch.createCurrent(timeMicros, table, isPopulated(catalog.views.get(history.tableId))));
         }
         history.lastDeletionMicros = timeMicros;
         history.changesFiles = true;

@@ -84,6 +84,12 @@ public final class PastTables {
         if (past.schemaVersion() > present.schemaVersion()) {
             throw WriteValidator.createConflict("change of the definition of table " + present.name());
         }
+        if (!version.epoch().isPopulated()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "materialized view \"%s\" had not been populated as of %s"
+                            .formatted(present.name().name(), Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS)));
+        }
         boolean isAltered = timeMicros
                 < Math.max(presentHistory.lastAlterMicros(), version.history().lastAlterMicros());
         List<ColumnDefinition> columns = present.columns();

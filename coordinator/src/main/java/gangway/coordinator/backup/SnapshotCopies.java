@@ -46,8 +46,14 @@ final class SnapshotCopies {
         Map<String, String> copySchemas = new HashMap<>();
         new TreeMap<>(Maps.filterKeys(snapshot.tableIdsByName(), name -> BackupManifest.isSavedSchema(name.schema())))
                 .forEach((name, tableId) -> {
+                    PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
+                    // An empty table would turn the error of its read into a result.
+                    if (!version.epoch().isPopulated()) {
+                        return;
+                    }
                     String schema = copySchemas.computeIfAbsent(name.schema(), _ -> addSchema(snapshot, name.schema()));
-                    BackupTable table = describeTable(snapshot, tableId, new QualifiedName(schema, name.name()));
+                    BackupTable table =
+                            describeTable(snapshot, tableId, version, new QualifiedName(schema, name.name()));
                     tables.add(table);
                     grantUsage(schema, table.attributes().owner());
                 });
@@ -99,8 +105,8 @@ final class SnapshotCopies {
     }
 
     /** The copy has the columns that a read of the snapshot would show, without their defaults and constraints. */
-    private BackupTable describeTable(NamedSnapshot snapshot, long tableId, QualifiedName name) {
-        PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
+    private BackupTable describeTable(
+            NamedSnapshot snapshot, long tableId, PastTables.Version version, QualifiedName name) {
         Table current = catalog.tables().get(tableId);
         TableDefinition present = current != null
                 ? current.definition()

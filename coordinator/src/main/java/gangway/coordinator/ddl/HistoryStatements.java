@@ -54,6 +54,7 @@ final class HistoryStatements {
 
     void setRetention(TableDefinition table, Option option) {
         requirePermanent(table);
+        view.requireOutsideSnapshot(table);
         long retentionMillis = new SettingValue(option.name(), option.requireValue()).parseIntervalMillis();
         if (retentionMillis < 0 || retentionMillis > MAX_RETENTION.toMillis()) {
             throw SqlText.createError(

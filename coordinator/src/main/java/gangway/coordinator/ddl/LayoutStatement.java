@@ -31,6 +31,7 @@ record LayoutStatement(SessionState session) {
             throw SqlException.createUnsupported("a layout change together with another action of ALTER TABLE");
         }
         session.requireConnection();
+        session.getCatalogView().requireOutsideSnapshot(definition);
         session.getTransaction().requireSingleStatement("a layout change");
         Catalog catalog = session.getCatalogView().getCatalog();
         Distribution target = resolveTarget(definition, actions, catalog);

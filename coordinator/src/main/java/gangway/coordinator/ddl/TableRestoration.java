@@ -45,10 +45,9 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         TableDefinition restored = table;
         if (past.tableId() == table.id()) {
             Catalog committed = session.getServices().getControlPlane().getCatalog();
-            Table earlier = PastTables.findVersion(committed, table.id(), table.name(), past.timeMicros())
-                    .table();
-            restored = restoreColumns(table, earlier.definition());
-            advanceSequences(earlier);
+            PastTables.Version earlier = PastTables.findVersion(committed, table.id(), table.name(), past.timeMicros());
+            restored = restoreColumns(table, earlier, past.timeMicros());
+            advanceSequences(earlier.table());
         }
         // A snapshot's table of this name may be an earlier one, with other columns.
         List<ColumnDefinition> columns = restored.columns().stream()
@@ -89,19 +88,20 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         }
     }
 
-    /** Adds the columns that were dropped since, and gives converted columns their earlier types. */
-    private TableDefinition restoreColumns(TableDefinition table, TableDefinition earlier) {
+    /** Adds the columns of {@code timeMicros} that were dropped since, and gives converted columns their earlier types. */
+    private TableDefinition restoreColumns(TableDefinition table, PastTables.Version earlier, long timeMicros) {
         Catalog catalog = session.getCatalogView().getCatalog();
         TableHistory history = catalog.history().getHistory(catalog.getTable(table.id()));
         List<ColumnDefinition> columns = new ArrayList<>(table.columns());
         List<CatalogChange> links = new ArrayList<>();
-        for (ColumnDefinition column : earlier.columns()) {
+        for (ColumnDefinition column : earlier.table().definition().columns()) {
             int index = Iterables.indexOf(
                     table.columns(),
                     present -> history.getOriginalColumnId(present.id()) == history.getOriginalColumnId(column.id()));
             ColumnDefinition present = index < 0 ? null : table.columns().get(index);
-            if (present != null
-                    && (present.id() == column.id() || present.type().equals(column.type()))) {
+            if (present == null
+                    ? !earlier.epoch().hasColumnAt(column.id(), timeMicros)
+                    : present.id() == column.id() || present.type().equals(column.type())) {
                 continue;
             }
             ColumnDefinition restored = new ColumnDefinition(
