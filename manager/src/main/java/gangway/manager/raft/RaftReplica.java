@@ -2,8 +2,6 @@ package gangway.manager.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import gangway.manager.raft.Membership.Role;
 import gangway.manager.raft.MembershipChanges.Outcome;
 import gangway.manager.raft.PeerMessage.Append;
@@ -12,12 +10,10 @@ import gangway.manager.raft.PeerMessage.ElectionRequest;
 import gangway.manager.raft.PeerMessage.PriorityReport;
 import gangway.manager.raft.PeerMessage.Probe;
 import gangway.manager.raft.PeerMessage.ProbeReply;
-import gangway.manager.raft.PeerMessage.SnapshotTransfer;
 import gangway.manager.raft.PeerMessage.StopNotice;
 import gangway.manager.raft.PeerMessage.Vote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,23 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica {
     /** A leader with a lower {@link #setPriority priority} can serve no request. */
     public static final long MIN_SERVING_PRIORITY = 1L << Integer.SIZE;
-
-    private static final long PROBE_INTERVAL_MILLIS = 100;
-
-    /** Fencing forces an election, so a restarted member first waits this long for all members to reply. */
-    private static final long FENCING_DELAY_MILLIS = 1000;
-
-    /** The disk of an only member may be empty or from before the group grew. The others then contact it within this period. */
-    private static final long LONE_START_DELAY_MILLIS = 1000;
-
-    /** For this long after a candidate has a majority of votes, no pre-vote interrupts their confirmation. */
-    private static final long CONFIRMATION_MILLIS = 100;
-
-    /** During a longer write the timers stop, because the others' disks may be as slow and their replies as late. */
-    private static final long SLOW_WRITE_MILLIS = 200;
-
-    /** During a longer write the log takes no further entries, so that another member takes over from a leader. */
-    private static final long STALLED_WRITE_MILLIS = 2_000;
 
     /** What a member is doing. */
     public enum Status {
@@ -74,13 +53,13 @@ public final class RaftReplica {
     private final LeadershipTransfer transfer;
     private final PeerDirectory peers;
     private final Random random;
-    private final long startMillis;
-    private final long incarnation;
+    private final PacketSender packets;
+    private final Prober prober;
+    private final VoteCollector votes;
+    private final WriteMonitor writes = new WriteMonitor();
 
-    /** Counts up from {@link #incarnation}, so that no reply to an earlier incarnation matches. */
+    /** Counts up from the incarnation's random number, so that no reply to an earlier incarnation matches. */
     private long nextNonce;
-
-    private VoteConfirmation votes;
 
     /** Null once this member's log has reached the required position. */
     private @Nullable Rejoin rejoin;
@@ -94,10 +73,6 @@ public final class RaftReplica {
     /** The stored snapshot until the driver takes it. It is decoded before the first packet, which would otherwise wait. */
     private @Nullable SnapshotContents storedSnapshot;
 
-    private long nextProbeMillis;
-    private long confirmationEndMillis = Long.MIN_VALUE;
-    private long writeStartMillis = Long.MAX_VALUE;
-    private boolean isDiskStalled;
     private boolean isRejoinDurable;
 
     /** Exists with {@link #driver}. */
@@ -120,19 +95,19 @@ public final class RaftReplica {
         log = new RaftLog(config, state, storage, host, snapshotExecutor);
         identity = new ClusterIdentity(log, host);
         transfer = new LeadershipTransfer();
-        incarnation = random.nextLong();
+        long incarnation = random.nextLong();
         nextNonce = incarnation;
         peers = new PeerDirectory(incarnation);
         rejoin = new Rejoin(config, log.getMembership(), log.getLastPosition(), this::createNonce);
-        votes = createVoteConfirmation(0);
+        packets = new PacketSender(config.self(), incarnation, log, identity, peers, host);
+        prober = new Prober(log, peers, packets, nowMillis);
+        votes = new VoteCollector(log, packets, this::createNonce);
         storedSnapshot = state.snapshot().position().index() == 0
                 ? null
                 : SnapshotContents.decodeState(
                         state.snapshot().state(),
                         log.getMembership(state.snapshot().position().index()),
                         host);
-        startMillis = nowMillis;
-        nextProbeMillis = nowMillis;
     }
 
     public Status getStatus() {
@@ -215,7 +190,7 @@ public final class RaftReplica {
                 && membership.isVoter(config.self())
                 && !witnesses.isEmpty()) {
             String witness = witnesses.getFirst();
-            sendMessage(
+            packets.sendMessage(
                     new StopNotice(getTerm(), log.getLastPosition(), membership, peers.getOwnEpoch(witness)), witness);
         }
         isStopped = true;
@@ -236,7 +211,7 @@ public final class RaftReplica {
     private boolean canAppend() {
         return driver != null
                 && !isStopped
-                && !isDiskStalled
+                && !writes.isStalled()
                 && transfer.getSuccessor() == null
                 && driver.isReadyToPropose();
     }
@@ -255,13 +230,14 @@ public final class RaftReplica {
     public @Nullable DiskWrite pollWrite(long nowMillis) {
         flushLog();
         DiskWrite write = log.startWrite();
-        writeStartMillis = write == null ? writeStartMillis : nowMillis;
+        if (write != null) {
+            writes.onWriteStarted(nowMillis);
+        }
         return write;
     }
 
     public void onWriteFinished() {
-        writeStartMillis = Long.MAX_VALUE;
-        isDiskStalled = false;
+        writes.onWriteFinished();
         log.finishWrite();
         if (driver != null && !isStopped) {
             driver.deliverAcknowledgments();
@@ -278,20 +254,17 @@ public final class RaftReplica {
 
     /** Advances the timers. Call it at least every 50 ms. */
     public void onTick(long nowMillis) {
-        isDiskStalled = writeStartMillis <= nowMillis - STALLED_WRITE_MILLIS;
+        writes.onTick(nowMillis);
         applyNextEntries();
-        if (isStopped || writeStartMillis <= nowMillis - SLOW_WRITE_MILLIS) {
+        if (isStopped || writes.isSlow(nowMillis)) {
             return;
         }
-        if (nowMillis >= nextProbeMillis) {
-            nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        if (prober.tryStartInterval(nowMillis)) {
             if (rejoin != null) {
-                sendProbes(rejoin, nowMillis);
+                prober.sendRejoinProbes(rejoin, this::adoptTerm, nowMillis);
                 advanceRejoin(nowMillis);
             } else if (isAlone()) {
-                broadcastMessage(
-                        new Probe(/* term= */ 0, /* nonce= */ 0, /* hasMajority= */ false),
-                        peers.listResponsive(nowMillis));
+                prober.sendLoneProbes(nowMillis);
             }
         }
         if (driver != null) {
@@ -313,11 +286,11 @@ public final class RaftReplica {
         String successor = transfer.getSuccessor();
         Status status = getStatus();
         if (status == Status.LEADING && successor != null && currentDriver.getLag(successor) == 0) {
-            sendMessage(new ElectionRequest(getTerm(), log.getLastPosition()), successor);
+            packets.sendMessage(new ElectionRequest(getTerm(), log.getLastPosition()), successor);
         } else if (status == Status.FOLLOWING && !log.getMembership().isVoter(config.self())) {
-            sendMessage(new PeerMessage.CatchUpReport(getTerm()), requireNonNull(currentDriver.getLeader()));
+            packets.sendMessage(new PeerMessage.CatchUpReport(getTerm()), requireNonNull(currentDriver.getLeader()));
         } else if (status == Status.FOLLOWING && transfer.tryStartReport(nowMillis)) {
-            sendMessage(transfer.createReport(getTerm(), nowMillis), requireNonNull(currentDriver.getLeader()));
+            packets.sendMessage(transfer.createReport(getTerm(), nowMillis), requireNonNull(currentDriver.getLeader()));
         }
     }
 
@@ -394,15 +367,7 @@ public final class RaftReplica {
             proposePendingChange();
         }
         if (packet.message() instanceof Probe probe) {
-            sendMessage(
-                    new ProbeReply(
-                            getTerm(),
-                            probe.nonce(),
-                            log.getLastPosition(),
-                            log.getHardState().diskStatus(),
-                            log.getMembership(),
-                            packet.generation() == getGeneration() ? peers.findStopNotice(sender) : null),
-                    sender);
+            prober.answerProbe(sender, packet.generation(), probe);
         }
     }
 
@@ -420,7 +385,7 @@ public final class RaftReplica {
             case Probe probe -> {
                 adoptTerm(probe.term());
                 if (probe.hasMajority() && probe.term() == getTerm()) {
-                    confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
+                    votes.recordConfirmationStart(nowMillis);
                 }
             }
             case ProbeReply reply -> {
@@ -429,8 +394,7 @@ public final class RaftReplica {
                     votes.addReply(sender, senderIncarnation, reply);
                     deliverConfirmedVotes();
                 } else {
-                    rejoin.addReply(sender, senderIncarnation, reply);
-                    nextProbeMillis = rejoin.isNewRoundDue() ? nowMillis : nextProbeMillis;
+                    prober.addRejoinReply(rejoin, sender, senderIncarnation, reply, nowMillis);
                 }
             }
             case Vote vote
@@ -438,7 +402,8 @@ public final class RaftReplica {
                 if (vote.term() == getTerm()
                         && isAwaitingLeader()
                         && log.getMembership().isVoter(sender)) {
-                    addVote(sender, senderIncarnation, nowMillis);
+                    votes.addVote(sender, senderIncarnation, nowMillis);
+                    deliverConfirmedVotes();
                 }
             }
             case PriorityReport report -> {
@@ -464,7 +429,7 @@ public final class RaftReplica {
             case Candidacy _
             when findChanges().filter(leader -> leader.isRemoved(sender)).isPresent() ->
                 requireNonNull(changes).sendRemoval(sender);
-            case Vote vote when vote.isPreVote() && nowMillis < confirmationEndMillis -> {}
+            case Vote vote when vote.isPreVote() && votes.isConfirming(nowMillis) -> {}
             default -> {
                 if (driver != null && requiredPosition != null && isAdmissible(message, requiredPosition)) {
                     if (message instanceof Candidacy candidacy && candidacy.isPreVote()) {
@@ -477,30 +442,9 @@ public final class RaftReplica {
         }
     }
 
-    private VoteConfirmation createVoteConfirmation(int term) {
-        return new VoteConfirmation(term, log.getMembership().listVoters().size(), this::createNonce);
-    }
-
-    private void addVote(String voter, long voterIncarnation, long nowMillis) {
-        if (votes.getTerm() != getTerm()) {
-            votes = createVoteConfirmation(getTerm());
-        }
-        ProbeRound round = votes.addVote(voter, voterIncarnation);
-        if (round != null) {
-            confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
-            broadcastMessage(
-                    new Probe(getTerm(), round.getNonce(), /* hasMajority= */ true),
-                    log.getMembership().listVoters());
-        }
-        deliverConfirmedVotes();
-    }
-
-    /** No other path passes a granted vote to MicroRaft. */
     private void deliverConfirmedVotes() {
-        if (votes.getTerm() == getTerm() && isAwaitingLeader()) {
-            for (String voter : votes.listConfirmedVoters()) {
-                requireNonNull(driver).handleMessage(voter, new Vote(votes.getTerm(), false, true));
-            }
+        if (isAwaitingLeader()) {
+            votes.deliverConfirmedVotes(requireNonNull(driver));
         }
     }
 
@@ -519,37 +463,13 @@ public final class RaftReplica {
             case Candidacy candidacy -> candidacy.lastPosition().isAtLeast(minimumPosition);
             case Vote vote -> canCampaign() && (!vote.isPreVote() || vote.term() == getTerm() + 1);
             case ElectionRequest _ -> canCampaign();
-            case Append _ -> !isDiskStalled;
+            case Append _ -> !writes.isStalled();
             default -> true;
         };
     }
 
-    private void sendProbes(Rejoin currentRejoin, long nowMillis) {
-        ProbeRound round = currentRejoin.refreshRound();
-        if (nowMillis - startMillis >= FENCING_DELAY_MILLIS && currentRejoin.canFence()) {
-            adoptTerm(currentRejoin.startFencing(getTerm()));
-        }
-        if (nowMillis - startMillis >= LONE_START_DELAY_MILLIS) {
-            currentRejoin.endLoneStartDelay();
-        }
-        broadcastMessage(
-                new Probe(getTerm(), round.getNonce(), /* hasMajority= */ false),
-                ImmutableSet.copyOf(Iterables.concat(
-                        currentRejoin.listContacts(),
-                        currentRejoin.getReportedMembers(),
-                        peers.listResponsive(nowMillis))));
-    }
-
     private long createNonce() {
         return nextNonce++;
-    }
-
-    private void broadcastMessage(PeerMessage message, Collection<String> members) {
-        for (String member : members) {
-            if (!member.equals(config.self())) {
-                sendMessage(message, member);
-            }
-        }
     }
 
     private void advanceRejoin(long nowMillis) {
@@ -582,10 +502,10 @@ public final class RaftReplica {
                     storedSnapshot,
                     /* isCatchingUp= */ rejoin != null,
                     host,
-                    this::sendMessage,
+                    packets::sendMessage,
                     random,
                     nowMillis);
-            changes = new MembershipChanges(config.self(), log, driver, peers, transfer, this::sendMessage);
+            changes = new MembershipChanges(config.self(), log, driver, peers, transfer, packets::sendMessage);
             storedSnapshot = null;
         }
     }
@@ -595,17 +515,6 @@ public final class RaftReplica {
             driver.adoptTerm(term);
         } else if (term > getTerm()) {
             log.setHardState(log.getHardState().withVote(term, HardState.NO_MEMBER));
-        }
-    }
-
-    /** A leader's messages promise nothing about its disk. All others wait for the writes before them. */
-    private void sendMessage(PeerMessage message, String member) {
-        RaftPacket packet = new RaftPacket(
-                identity.getClusterId(), log.getHardState().generation(), incarnation, message, peers.getEpoch(member));
-        if (message instanceof Append || message instanceof SnapshotTransfer) {
-            host.sendPacket(member, packet);
-        } else {
-            log.runWhenDurable(() -> host.sendPacket(member, packet));
         }
     }
 
