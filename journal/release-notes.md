@@ -1,6 +1,41 @@
-# What the releases up to 0.5.0 added and fixed
+# What each release added and fixed
 
 The [changelog](../CHANGELOG.md) has their required actions and incompatible changes. These notes ask nothing of users.
+
+## 0.6.0
+
+### Added
+
+- [Hot keys](../docs/manual/table-design.md#hot-keys) spread by themselves, and a table's [shard count and distribution](../docs/manual/layout-changes.md) change while it is read and written.
+- [Racks](../docs/operations/racks.md): each shard has replicas in three, and a commit needs two.
+- The [queue order](../docs/manual/tickets.md) `fair`, priorities, and an expected start, finish and progress for each ticket.
+- A [result cache](../docs/manual/result-cache.md).
+- [Named snapshots and time travel](../docs/manual/history.md), `RESTORE TABLE` and `UNDROP TABLE`.
+- Incremental [backups](../docs/operations/backup.md) with versions, which all workers write to [object storage](../docs/operations/object-storage.md).
+- [Enforced keys and checks](../docs/manual/constraints.md), `ON CONFLICT`, `RETURNING`, and serial and identity columns. A driver's [batch](../docs/manual/change-feed.md) runs as one write.
+- `COPY` of Parquet from and to object storage. Nested Parquet values load as `jsonb`.
+- [Materialized views](../docs/manual/materialized-views.md), [SQL functions](../docs/manual/sql-functions.md), `QUALIFY`, `IGNORE NULLS` and `approx_count_distinct`.
+- [Upgrades and rollbacks](../docs/operations/upgrade.md) of later releases, [changes of the managers](../docs/operations/managers.md) and new [certificates](../docs/operations/certificates.md), all without a stop.
+- A durable [history](../docs/manual/query-history.md) of queries, logins and usage; [roles](../docs/manual/users-and-grants.md) and read-only users; [sign-on](../docs/operations/sign-on.md) by LDAP and OIDC.
+- [`ERASE TICKETS`](../docs/manual/erasure.md), a [profile of a close](../docs/operations/profiling.md), and `bin/test --fast`.
+
+### Speed
+
+[Benchmarks](../docs/benchmarks.md) has the figures.
+
+- Stages get tasks and workers by their work, and a busy small cluster runs a shuffle's stages on one worker.
+- Shuffles send fewer bytes: semi and anti joins move only keys, a large top-N first agrees on a bound, and pages between hosts are compressed.
+- Ranks, running totals, `lag`, `lead` and exact percentiles of one huge partition run on many workers.
+- Joins on a band or a quotient, joins on ids that follow the row order, a `CASE` of many constants, and `count(DISTINCT)` of long strings are faster.
+- Coordinators correct their estimates by each team's recent runs, and choose replicas shortly before admission.
+
+### Failures
+
+- Retries no longer amplify congestion. A window bounds the pages in flight, and heartbeats pass them.
+- Plans avoid a host or rack that is silent, slow or loses packets, and repair yields to running queries.
+- A `COPY` of any size is repeated after a fault.
+- With one of three managers down, a planned restart of another no longer waits for the third.
+- A stopping coordinator delivers the responses of finished statements.
 
 ## 0.5.0
 
