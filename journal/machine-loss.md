@@ -73,9 +73,38 @@ No query failed, no answer was wrong, and no healthy worker was marked dead.
 The run of one slow worker failed nevertheless, because its baseline repeated two attempts on a stale connection from the power loss before it. The ratios below 1 show how noisy the baselines were. The slow CPU now passes, and the losses of a host are
 as near their limit as before.
 
+### The order after a fault
+
+A fluid model of the scenario, with one shared link and equal shares for the teams, gave a close of 8.1 s and a p99 of 4.4 s, as the real one does. Cells are the median ratio of the p99 over 24 seeds, and in parentheses the mean ratio of the p50.
+
+| Order of the link after the fault | Detection in 0.5 s | In 0.9 s | In 1.4 s |
+| --- | --- | --- | --- |
+| The teams' shares, with the refund | 1.45 (1.35) | 1.54 (1.36) | 1.65 (1.38) |
+| A team's weight times its repeated attempts | 1.17 (1.71) | 1.27 (1.79) | 1.38 (1.81) |
+| The teams with repeated attempts pool their shares, oldest first | 1.22 (1.69) | 1.26 (1.85) | 1.31 (2.02) |
+| **Repeated attempts first, oldest first** | 1.18 (1.72) | 1.18 (1.88) | 1.20 (2.06) |
+
+**Faster detection could not have met the limit**, and would have repeated more attempts on starved machines. With equal shares, a fault adds the same seconds to every running query, including the one that was the p99 already.
+The new order takes that time from the younger queries. It replaces the refund, and has its bound of 8 MiB for each team and worker.
+
+These are the real losses of a host, of all four kinds, on cores that other work shared. Each row includes those above it, and a cell has one value for each run.
+
+| Change | p99 with the fault (s) | Ratios of the p99 | p50 with the fault (s) |
+| --- | --- | --- | --- |
+| Before | 7.0, 6.1, 7.0 | 1.29, 1.36, **1.62** | 2.3 to 2.5 |
+| [Reno](congestion-control.md) | 7.1, 6.6 | **1.61, 1.56** | 2.3 |
+| Repeated attempts first | 6.6, 5.0, 6.0, 5.6 | 1.42, 1.07, 1.14, 1.42 | 2.5 to 3.2 |
+| Older tickets that survived go first too | 5.1, 5.3, 6.4, 5.7, 5.5, 5.4, 6.1, 9.6, 6.0, 6.1 | 1.28, 1.04, 1.28, 1.09, 1.07, 1.36, 1.08, 1.03, 1.10, 1.44 | 2.7 to 3.1 |
+
+The 9.6 s ran beside another cluster, like its baseline. **The price is the p50**, which is about 2.0 s without a fault. The time to finish is unchanged, at up to 1.39 times. Two whole runs of the scenario, with seeds 6601 and 6602, passed all 16 faults.
+
+Workers of one host share its link equally, whatever they send. Twice the window for a worker with repeated attempts gave a mean p99 of 4.9 instead of 5.1 s in five alternating pairs, which is within the noise, and was not kept.
+
+In both of those whole runs, one write took 7 s while a host was partly connected. Its attempt ended with too few replicas in sync, and the next one succeeded. The scenario has no limit for writes.
+
 ## Decision
 
-All but the multiplied delays stay; those were never committed. Leveling lasts only 10 s after a verdict, because it ignores the speeds of machines. The short timeout of a host rises after a stall, because hypervisors stop
+All but the multiplied delays and the refund stay; the former were never committed. Leveling lasts only 10 s after a verdict, because it ignores the speeds of machines. The short timeout of a host rises after a stall, because hypervisors stop
 whole hosts. It has not run on a real network, where the first such stall will repeat attempts.
 
 What remains is the repeated work. Each worker serves the oldest query that it takes part in, so a team has about three under way on each host. Only an order

@@ -60,5 +60,6 @@ No baseline close had a verdict or a retry. **A slow CPU misses the target**, fo
 - **A link with a fifth of the rate** (`--faults SLOW_LINK`) gets no verdict, and its p99 was 1.6 to 4.0 times that without the fault. The senders' backlogs all grow alike, so no delay names the host.
   A test would have to saturate the link. Even an immediate verdict would cost about 1.4 times.
   With [shared backlogs and started tasks](replica-choice.md), new plans leave that host, and three runs had 1.46, 1.70 and 2.14. The rest is the running shuffles, whose remaining bytes need about 6 s on that link.
+  Such a link [now gets a verdict](slow-links.md), by its rate.
 - **A lower clock rate** gets no verdict, and neither does a slow disk. Plans now [weigh the former](replica-choice.md).
 - **With fewer than about six hosts,** the others lose so many packets to the lossy one that it counts as congestion.
