@@ -7,8 +7,8 @@ and it omitted named snapshots and `history_retention`.
 
 ## Options
 
-**What to copy.** Segments are immutable and all replicas have the same bytes, so a segment's id names its content within one cluster. Forced recovery skips ids, but
-the key includes its generation all the same. The leader's epoch, which the result cache uses, would have made each election a full backup.
+**What to copy.** Segments are immutable and all replicas have the same bytes, so a segment's id names its content within one history of a cluster. The key also has the cluster, its
+recovery generation and a [fingerprint](bugs/backup-of-a-reverted-cluster.md). The leader's epoch, which the result cache uses, would have made each election a full backup.
 
 **Backups beside pruning.** None of these was measured; they differ in what can go wrong.
 
@@ -19,6 +19,17 @@ the key includes its generation all the same. The leader's epoch, which the resu
 | Keys that include the version being written (chosen) | Version N uses only what N - 1 lists and what is under N, and is created with `If-None-Match`. Pruning keeps the latest version and every higher number. A rerun finds its earlier copies under N. |
 
 The conditional write alone is not enough: other commands may have written version N and pruned it again. So a backup lists the versions after its write, and withdraws unless it is the latest.
+
+**Damage in the store.** An object that was damaged and kept its size passed on to every later version.
+
+| Option | Why not, or why |
+|---|---|
+| Compare entity tags | It is free, but finds only what was written through the store's API. |
+| Read a part of the objects in each backup | A backup could still succeed and not restore. |
+| Workers compare each reused object with their segment (chosen) | It needs no temporary file. For 241 MB it took 1.5 to 1.7 s, against 0.9 to 1.0 s with `--skip-verification` and 2.4 to 2.6 s for a full backup. |
+
+**Incomplete versions.** Writing no manifest would lose the other tables' rows for as long as one table is damaged. Restoring the latest complete version by default would silently lose every change since, which may be weeks.
+So the version is marked, `--keep` does not count it, and `restore` asks for `--version` if there is a choice.
 
 **Restore.** Copying segments back unchanged would save decoding, but their footers have the table id, the shard and the write id, and the target has other ids and perhaps other workers. Workers therefore decode
 the rows and write them as an `INSERT` does, which also checks keys.
@@ -53,6 +64,18 @@ Most of a directory's CPU time is the decoding of every row, which an incrementa
 | 4 | 2.8-3.2 | 0.4-0.7 | 4.3-4.8 | 2.4-2.7 |
 
 A backup's work divides evenly, but its wall time did not fall: SeaweedFS needs 6.5 s of CPU for it, four times what the workers need. A restore writes one, two and three replicas in these clusters.
+
+A second run added Parquet: 6 million rows in 12 shards, 241 MB, with SeaweedFS and all other nodes on four further cores. The machine's load average was 57 to 140, and other
+programs shared those cores. Ranges are of three runs after one to warm up. A backup's and a restore's wall time include 0.9 s for the command's start.
+
+| Workers, each on one core | Backup: wall / busiest worker's CPU (s) | Restore | `COPY TO` | `COPY FROM` |
+|---|---|---|---|---|
+| 1 | 2.4-2.6 / 0.9-1.2 | 2.2-3.0 / 1.5-2.0 | 2.9-3.6 / 2.8-3.6 | 2.4-3.2 / 2.4-3.2 |
+| 2 | 2.1-2.2 / 0.5-0.6 | 2.6-2.7 / 1.4-1.6 | 1.9-2.1 / 1.8-2.0 | 2.2-2.9 / 2.0-2.6 |
+| 4 | 2.5-2.7 / 0.4-0.5 | 2.7-3.2 / 1.1-1.3 | 1.2-1.4 / 0.9-1.2 | 2.0-2.6 / 1.7-2.1 |
+
+Only the export's rate grows clearly, 2.5 times. The store limits a backup, for which it needs 4.4 to 5.1 s of CPU time. Restores and loads do not get faster in this range, where each added worker also adds a replica,
+up to three. These runs do not separate that from compilation, which each worker repeats on its one core.
 
 ## Wrong guesses
 
