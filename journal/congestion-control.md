@@ -6,7 +6,7 @@ After a machine returned, single queries waited for up to 31 s. That was [put do
 
 The other showed in the closes that `bin/test-faults --isolated congestion` runs after each fault, and whose time it does not check. With seed 5501, the close after a slow link took 22.8 s instead of 8, and the close after a
 partition 34.4 s, with a p99 of 30.9 s. **The second had no retry**, so no message was lost. The links were idle for three quarters of it, and a dozen queries ended within 0.2 s of each other. In the first, one worker got no keep-alive
-from a peer for 6 s, 21 s after the link had its rate back.
+from a peer for 6 s, over 20 s after the link had its rate back.
 
 That kernel's default congestion control is BBR. In later closes of the same run, `ss -ti` showed connections with a backlog that BBR paced at 110 to 400 kbit/s, on links of 50 Mbit/s. BBR takes a long period of loss for a traffic policer, and
 then holds the rate that it measured for 48 round trips. At one packet for each round trip and a rate from a partition, that would be about half a minute. This explanation fits, but `ss` did not run during the two slow closes.

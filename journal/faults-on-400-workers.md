@@ -76,3 +76,13 @@ A rack took 30 to 46 s, so all would take about 6 minutes. Its workers exited 4 
 
 **The closes took 14.6, 43.1, 33.3 and 32.0 s, against about 16 s, so the target of 1.5 times is missed.** The restarted workers compiled for 9 to 14 s and the busiest of them still used 2 to 3 times the mean's driver time, while about 300 others waited for input.
 The fault in leveling that 611f4505 fixed may be the cause. The restart was not repeated with that build.
+
+## Release 0.6.0
+
+### Questions
+
+Only many machines can answer these:
+
+1. Is the loss of a rack within 1.5 times now that 4fc5cff8 repeats a query which awaits a dead worker? What do a machine's loss and its return cost, with the [probes of old connections](congestion-control.md#stale-connections)?
+2. How long does a restart of all ten racks in turn take during closes, and does a statement fail?
+3. What are the time and the p99 at scale 4 against 0.5.0, on a fresh seed? These machines default to BBR, so the same build with BBR runs beside them, to show whether [Reno](congestion-control.md) costs time.

@@ -29,11 +29,13 @@ All runs are on 8 cores that other work shared, with load averages of 60 to 110 
 | [Reno](congestion-control.md) | 11.1, 7.9 | **1.89, 1.96** |
 | The verdict, and [repeated attempts first](machine-loss.md#the-order-after-a-fault) | 5.5, 5.3, 5.5 | **1.44**, 1.07, **1.33** |
 | Older tickets go first too | 5.5, 4.8, 4.7, 5.1, 4.7, 5.6, 4.3, 4.7, 4.8 | 1.13, 1.09, 1.05, 1.24, 1.15, **1.35**, 1.04, 1.25, 1.21 |
+| All workers of the host ask for repetitions, not only those with a backlog of 0.5 s | 4.5, 4.7, 4.5, 4.5, 4.8, 4.6, 4.4, 4.8 | 1.08, 0.99, 0.93, 0.98, 1.14, 1.18, 1.15, 1.02 |
 
+Before the last change, the slowest queries were those that had stayed on a worker with a short backlog, which still needed 2 s on that link.
 The verdict was not measured without the new order. The first attempt failed 0.6 to 1.7 s after the fault, and about half of the running attempts were repeated. No close without a fault had a verdict.
 
 ## Open
 
-- The slowest queries are now those that were not repeated, because they had nothing left to send from the slow host but still had to receive there.
+- An attempt that has nothing left to send from the slow host is not repeated, even if it has much to receive there.
 - A link with more than a third of the usual rate gets no verdict, and neither does a slow uplink of a whole rack.
 - A host with a permanently slow link repeats the wide queries of one moment every 160 s.

@@ -15,7 +15,7 @@ import java.util.Set;
 public final class LinkRateTracker {
     static final int MIN_RATE_RATIO = 3;
 
-    /** With less, the queries end sooner than their repetitions would. */
+    /** With less, the link delays no query for long. */
     static final Duration MIN_BACKLOG = Duration.ofMillis(500);
 
     /** The peers of a slow host soon have a backlog and a low rate too, but late acknowledgements only from that host. */
@@ -29,11 +29,11 @@ public final class LinkRateTracker {
     /** A longer time for two ticks means that this process was paused, which lowers the rate too. */
     private static final long MAX_INTERVAL_NANOS = 3 * SilenceDetector.TICK_INTERVAL.toNanos();
 
-    /** What limits the worker's pages. */
+    /** The state of the host's link. */
     public enum State {
         NORMAL,
-        /** They wait, and the host's rate is low. The cause may be another host. */
-        THROTTLED,
+        /** The host's rate is low. The cause may be another host, or a lack of work. */
+        LOW_RATE,
         SLOW_LINK
     }
 
@@ -77,11 +77,13 @@ public final class LinkRateTracker {
         // The totals fall when an interface is removed.
         if (intervalNanos > MAX_INTERVAL_NANOS
                 || byteCount <= 0
-                || bytesPerSecond > usualBytesPerSecond / MIN_RATE_RATIO
-                || Math.min(previous.backlogNanos(), sample.backlogNanos()) < MIN_BACKLOG.toNanos()) {
+                || bytesPerSecond > usualBytesPerSecond / MIN_RATE_RATIO) {
             return State.NORMAL;
         }
-        return isSaturated(previous.acknowledgements(), sample.acknowledgements()) ? State.SLOW_LINK : State.THROTTLED;
+        boolean hasBacklog = Math.min(previous.backlogNanos(), sample.backlogNanos()) >= MIN_BACKLOG.toNanos();
+        return hasBacklog && isSaturated(previous.acknowledgements(), sample.acknowledgements())
+                ? State.SLOW_LINK
+                : State.LOW_RATE;
     }
 
     /** Discards the samples, because no more follow until the next query. */

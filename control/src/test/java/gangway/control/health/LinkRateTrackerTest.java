@@ -50,9 +50,9 @@ final class LinkRateTrackerTest {
     }
 
     @Test
-    void acceptsShortBacklog() {
+    void doesNotReportShortBacklog() {
         backlog = LinkRateTracker.MIN_BACKLOG.dividedBy(2);
-        assertThat(runTicks(5)).isEqualTo(State.NORMAL);
+        assertThat(runTicks(5)).isEqualTo(State.LOW_RATE);
     }
 
     @Test
@@ -64,9 +64,9 @@ final class LinkRateTrackerTest {
     @Test
     void doesNotReportPeerOfSlowHosts() {
         acknowledgements = new Acknowledgements(0, 8, Set.of("a", "b"));
-        assertThat(runTicks(5)).isEqualTo(State.THROTTLED);
+        assertThat(runTicks(5)).isEqualTo(State.LOW_RATE);
         acknowledgements = new Acknowledgements(3, 3, Set.of("a", "b", "c"));
-        assertThat(runTicks(5)).isEqualTo(State.THROTTLED);
+        assertThat(runTicks(5)).isEqualTo(State.LOW_RATE);
     }
 
     @Test

@@ -33,7 +33,7 @@ public final class LinkRateMeter {
         this.links = links;
     }
 
-    /** Reports a slow link to the managers, and returns whether the worker's pages wait while its host has a low rate. */
+    /** Reports a slow link to the managers, and returns whether the host has a low rate. */
     public boolean onTick(int workerIndex, boolean isBusy) {
         LinkRateTracker.State state = LinkRateTracker.State.NORMAL;
         if (isBusy) {

@@ -126,14 +126,14 @@ public final class QueryRegistry {
         brokenLinks = links.advanceTick();
         controller.setHeardWorkers(links.findHeardWorkers());
         boolean isBusy = !isIdle(SpeedMeter.IDLE_DELAY);
-        boolean isThrottled = ownWorkerIndex >= 0 && linkRateMeter.onTick(ownWorkerIndex, isBusy);
+        boolean hasLowRate = ownWorkerIndex >= 0 && linkRateMeter.onTick(ownWorkerIndex, isBusy);
         Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
         BitSet watchedPeers = new BitSet();
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
             Function<NodeAddress, KeepAlive> keepAliveFactory =
                     _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>(), new ArrayList<>());
-            if (query.checkDelay(speedMeter.hasDegradedCpu(), isThrottled)) {
+            if (query.checkDelay(speedMeter.hasDegradedCpu(), hasLowRate)) {
                 keepAlives
                         .computeIfAbsent(query.getCoordinator(), keepAliveFactory)
                         .delayedGrantIndexes()

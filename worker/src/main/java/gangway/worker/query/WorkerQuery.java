@@ -154,7 +154,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     /** Returns whether this worker asks the coordinator for another attempt. See {@link DelayTracker}. */
-    boolean checkDelay(boolean hasDegradedCpu, boolean isThrottled) {
+    boolean checkDelay(boolean hasDegradedCpu, boolean hasLowRate) {
         CpuScheduler scheduler = services.scheduler();
         boolean isDelayedByCpu = cpuDelayTracker.advanceTick(
                 hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty());
@@ -163,7 +163,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 flow.hasWaitingMessages()
                         ? OptionalLong.of(scheduler.getServiceNanos(cpuAccount))
                         : OptionalLong.empty());
-        return isDelayedByCpu || (isDelayedByLink && isThrottled);
+        return isDelayedByCpu || (isDelayedByLink && hasLowRate);
     }
 
     @Override
