@@ -217,6 +217,11 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     }
 
     @Override
+    public boolean isShardWritable(long tableId, int shard) {
+        return true;
+    }
+
+    @Override
     public long getRowCount(long tableId) {
         return Arrays.stream(getStoredTable(tableId).shardRowCounts).sum();
     }

@@ -55,6 +55,35 @@ final class QueryHistoryFailureTest {
         }
     }
 
+    /** The history's tables have no key, like this one, whose shards are listed. */
+    @Test
+    void smallWriteWithoutAKeyAvoidsAnUnavailableShard() throws Exception {
+        try (TestCluster cluster = TestCluster.startWithEnvironment(
+                TestCluster.WITH_QUERY_HISTORY, "--managers", 1, "--coordinators", 1, "--workers", 6)) {
+            cluster.executeSql(
+                    "CREATE TABLE events (id int) WITH (shards = 4) DISTRIBUTED RANDOMLY",
+                    "INSERT INTO events VALUES (1)");
+            List<String> workers = cluster.queryRows(
+                    "SELECT worker FROM gangway.shards WHERE table_name = 'events' AND row_count > 0");
+            assertThat(workers).hasSize(3);
+            TestCluster.waitUntilAsserted(
+                    () -> assertThat(cluster.queryRows("TABLE gangway.usage")).isNotEmpty());
+            workers.forEach(cluster::killNode);
+
+            cluster.executeSql("INSERT INTO events VALUES (2)");
+
+            String pendingSql =
+                    "SELECT query_history_bytes > 0, query_history_pending_bytes FROM gangway.team_usage WHERE team = 'feed'";
+            try (SqlClient client = new SqlClient(cluster.openConnection(0, "feed"))) {
+                client.assertError("42P01", "TABLE absent");
+                client.waitForRows(pendingSql, "t|0");
+            }
+            workers.forEach(cluster::startNode);
+            TestCluster.waitUntilAsserted(() ->
+                    assertThat(cluster.queryRows("TABLE events ORDER BY 1")).containsExactly("1", "2"));
+        }
+    }
+
     private void awaitProgress() {
         int expectedCount = acknowledgedIds.size() + 150;
         TestCluster.waitUntilAsserted(() -> assertThat(acknowledgedIds).hasSizeGreaterThan(expectedCount));

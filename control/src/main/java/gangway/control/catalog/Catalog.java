@@ -387,6 +387,11 @@ public record Catalog(
     }
 
     @Override
+    public boolean isShardWritable(long tableId, int shard) {
+        return DurabilityRule.isWritable(this, getTable(tableId), shard);
+    }
+
+    @Override
     public long getRowCount(long tableId) {
         return getTable(tableId).writes().getRowCount();
     }

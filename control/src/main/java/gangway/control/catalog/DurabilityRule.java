@@ -49,6 +49,13 @@ public final class DurabilityRule {
                 .allMatch(shard -> rule.findViolation(shard, placements.get(shard), deadWorkers) == null);
     }
 
+    /** Returns whether the live workers are enough for a write to {@code shard} of {@code table}. */
+    static boolean isWritable(Catalog catalog, Table table, int shard) {
+        DurabilityRule rule = new DurabilityRule(table, Long.MAX_VALUE, catalog.workers());
+        ShardPlacement placement = catalog.getPlacement(table).get(shard);
+        return rule.findViolation(shard, placement, findDeadWorkers(rule.listWorkers(placement.assignments()))) == null;
+    }
+
     /** Returns the live replicas of {@code shard} without which the other live ones are not enough for a write. */
     public static int[] findRequiredWorkers(Catalog catalog, Table table, int shard) {
         DurabilityRule rule = new DurabilityRule(table, Long.MAX_VALUE, catalog.workers());

@@ -28,6 +28,9 @@ public interface DataLayout {
     /** Returns the live workers that have an in-sync replica of the shard. */
     int[] getReadableReplicas(long tableId, int shard);
 
+    /** Returns whether the shard's live replicas are enough for a write to commit. */
+    boolean isShardWritable(long tableId, int shard);
+
     long getRowCount(long tableId);
 
     long getShardRowCount(long tableId, int shard);

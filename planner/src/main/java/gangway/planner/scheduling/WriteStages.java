@@ -110,8 +110,16 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
                         query.root() instanceof ClientInput ? 0 : rowCount * query.rowBytes() / SHARD_FILL_BYTES)),
                 1,
                 shardCount);
+        // A small write, such as the query history's, need not wait for a repair. A large one would leave the shards
+        // uneven.
+        int skippedCount = usedShardCount > 1
+                ? 0
+                : IntStream.range(0, shardCount)
+                        .filter(index -> layout.isShardWritable(table.id(), (firstShard + index) % shardCount))
+                        .findFirst()
+                        .orElse(0);
         List<Integer> shards = IntStream.range(0, usedShardCount)
-                .mapToObj(index -> (firstShard + index) % shardCount)
+                .mapToObj(index -> (firstShard + skippedCount + index) % shardCount)
                 .toList();
         return new ShardRule.RoundRobin(
                 shards, query.root() instanceof ClientInput ? SHARD_FILL_ROW_COUNT : Batch.MAX_ROW_COUNT);
