@@ -21,6 +21,11 @@ A `statement_id` was a counter from 1, so the saved rows would have collided wit
 
 Keys are mapped by name only between different clusters. In the same cluster that would give a team that was dropped and created again its predecessor's rows.
 
+## Cost
+
+On a loaded machine, 2 million rows of 1.1 GB took 17 s to save in a directory and 26 s to restore into two workers with 256 MB each. Repeating the restore added no row and took 15 s.
+Counting the teams' sizes in those rows took 0.5 s.
+
 ## Test
 
 `QueryHistoryBackupTest`

@@ -25,11 +25,22 @@ Summing the texts instead would read the whole history with the writer's one thr
 
 ## When the history cannot be written
 
-The outbox is the slack. It holds about 30,000 statements of the close for one team and 100,000 for all, and a write of the history fails only when every write to those shards does.
+The outbox is the slack. It holds about 30,000 statements of the close for one team and 100,000 for all.
 Administrators were refused together with their team, whose limit can fall to 512 KiB, although `DELETE` and `VACUUM` need tickets. They now have 32 MiB of their own.
+
+A close of 2,000 queries ran on a loaded machine while a rack failed. All answers were right, and nothing was refused.
+
+| Fault | The history's writes | Most bytes in the outbox |
+|---|---|---|
+| One of three racks frozen, 6 workers | Continued after about 10 s | 1.0 MB |
+| One of two racks killed, 4 workers | Stopped until the rack returns or is dropped, like all writes | 2.2 MB after the close |
+| One of two racks killed, 6 workers, without a close | Continued after 65 s | |
+
+The writer fills one shard at a time, so that shard's loss stopped it although the others were healthy. A small write to a table without a key now takes the next writable shard.
 
 ## Wrong guesses
 
+- "Avoiding unwritable shards bridges the loss of one of two racks." A test with 4 workers and a trial with 6 showed no gain, so no shard was writable there. It helps when one shard has lost its workers.
 - "A text's length is its size." Three-byte characters would have given a team three times its limit.
 
 ## Open
