@@ -484,7 +484,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [A key violation showed stored values to a user without SELECT](key-violation-shows-unreadable-values.md)
 - [A batch reported a RETURNING error for its first statement](returning-error-of-an-earlier-statement.md)
 - [setval changed the sequence of another table](setval-changes-another-table.md)
-- [Refuse to add a reverted cluster to its backup](backup-of-a-reverted-cluster.md)
+- [A reverted cluster's backup could reuse the lost rows](backup-of-a-reverted-cluster.md)
 - [Bound a Parquet batch by its expanded size](dictionary-expands-a-parquet-batch.md)
 - [Refuse an export under the key of an object](export-hides-an-object.md)
 - [Keep a JSON null in a Parquet list](json-null-in-a-parquet-list.md)
@@ -493,6 +493,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [RESTORE TABLE failed on a converted key column, and left sequences behind its rows](restore-table-and-keys.md)
 - [Give a restored copy of a table its own sequence name](restored-copy-shares-a-sequence-name.md)
 - [A former only manager started a second group](former-only-manager-starts-a-second-group.md)
+- [An epoch knew only its last definition](past-columns-and-unpopulated-views.md)
 - [An expired certificate replaced a valid one](expired-certificate-replaces-a-valid-one.md)
 - [A forced recovery did not start with outdated `--managers`](recovery-with-outdated-manager-options.md)
 - [The query history omitted prepared statements, and kept some secrets](history-of-execute-and-of-failed-secrets.md)
