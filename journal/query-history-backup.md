@@ -29,3 +29,9 @@ Counting the teams' sizes in those rows took 0.5 s.
 ## Test
 
 `QueryHistoryBackupTest`
+
+## Found by an independent test
+
+- Ids that follow the clock are not unique across clusters. With two clusters at 300 statements a second each, a restore took 890 of 2,518 rows for ones that it had, and skipped them. A row is now also compared by
+  its time, session and text, and a taken id is negated. Adding the cluster's id to each statement id would exceed the 53 bits that JSON clients keep, and clones share it.
+- Three concurrent restores added each row three times. Each now rewrites the oldest stored row, so only one commits. A change of the table's definition would conflict with the history's own writes too.

@@ -9,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.FileId;
+import gangway.control.ticket.Ticket;
 import gangway.coordinator.audit.AuditTables;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupTable;
@@ -44,6 +45,22 @@ final class QueryHistoryRestore {
             return keys;
         }
     }
+
+    /** Makes concurrent restores conflict. Neither sees the other's rows, so both would add them. */
+    private static final String CONFLICT_SQL =
+            "UPDATE %1$s SET statement_id = statement_id WHERE statement_id = (SELECT min(statement_id) FROM %1$s)"
+                    .formatted(AuditSchema.STATEMENTS);
+
+    /** Ids follow the clock, so a cluster that ran at the same time has given some to other statements. Such a saved id is negated. */
+    private static final String NEW_ID_SQL =
+            "CASE WHEN saved.statement_id IN (SELECT statement_id FROM %s) THEN -saved.statement_id ELSE saved.statement_id END"
+                    .formatted(AuditSchema.STATEMENTS);
+
+    private static final String SAME_STATEMENT_SQL = """
+            abs(stored.statement_id) = abs(saved.statement_id) AND stored.submitted_at = saved.submitted_at
+            AND (stored.coordinator, stored.backend_pid, stored.user_name)
+                IS NOT DISTINCT FROM (saved.coordinator, saved.backend_pid, saved.user_name)
+            AND (stored.sql IS NOT DISTINCT FROM saved.sql OR '%s' IN (stored.sql, saved.sql))""".formatted(Ticket.ERASED_TEXT);
 
     private final BackupClient client;
     private final BackupManifest manifest;
@@ -114,6 +131,7 @@ final class QueryHistoryRestore {
         QualifiedName stagedName = new QualifiedName(
                 "pg_temp", client.callFunction("gangway_stage_table(?)", RestoreCommand.encodeDefinition(table)));
         RestoreCommand.restoreRows(repository.store(), table, shards, stagedName);
+        client.executeSql(CONFLICT_SQL);
         // In the same cluster, a team that was dropped and created again since must not get its predecessor's rows.
         boolean keepsKeys = requireNonNull(manifest.origin()).clusterId()
                 == requireNonNull(target.origin()).clusterId();
@@ -135,9 +153,13 @@ final class QueryHistoryRestore {
     private static String formatInsert(BackupTable table, QualifiedName stagedName, boolean keepsKeys) {
         QualifiedName name = table.definition().name();
         List<String> columns = Lists.transform(table.definition().columns(), ColumnDefinition::name);
-        List<String> values = Lists.transform(columns, column -> switch (keepsKeys ? "" : column) {
-            case "team_key" -> "teams.new_key";
-            case "user_key" -> "coalesce(users.new_key, CASE WHEN saved.user_key LIKE '0:%' THEN saved.user_key END)";
+        List<String> values = Lists.transform(columns, column -> switch (column) {
+            case "statement_id" -> NEW_ID_SQL;
+            case "team_key" -> keepsKeys ? "saved.team_key" : "teams.new_key";
+            case "user_key" ->
+                keepsKeys
+                        ? "saved.user_key"
+                        : "coalesce(users.new_key, CASE WHEN saved.user_key LIKE '0:%' THEN saved.user_key END)";
             default -> "saved." + Identifiers.quoteIfNeeded(column);
         });
         boolean isStatements = name.equals(AuditSchema.STATEMENTS);
@@ -152,7 +174,7 @@ final class QueryHistoryRestore {
                         Identifiers.quoteName(stagedName),
                         isStatements ? "saved.user_key" : "NULL",
                         isStatements
-                                ? "stored.statement_id = saved.statement_id"
+                                ? SAME_STATEMENT_SQL
                                 : "stored.logged_at = saved.logged_at AND stored.coordinator = saved.coordinator AND stored.user_name IS NOT DISTINCT FROM saved.user_name");
     }
 

@@ -12,6 +12,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,45 @@ final class QueryHistoryBackupTest {
             assertThat(target.queryRows("SELECT count(*) FROM archive WHERE sql LIKE 'TABLE marker%'"))
                     .containsExactly("3");
         }
+    }
+
+    /** Two clusters that run at the same time derive the same ids from their clocks. */
+    @Test
+    void addsEachRowOnceDespiteATakenIdAndConcurrentRestores() throws Exception {
+        try (TestCluster target = startCluster(TestCluster.WITH_QUERY_HISTORY)) {
+            failStatement(target, "other", "row_of_the_target");
+            String takenId = savedRows.getFirst().split("\\|", 2)[0];
+            target.executeSql(
+                    "UPDATE gangway.stored_statements SET statement_id = %s WHERE team = 'other'".formatted(takenId));
+
+            // No restore can write, and so commit, until both have started.
+            target.executeSql("ALTER TEAM admin PAUSE");
+            List<CompletableFuture<GangwayCommand.Result>> restores = Stream.generate(
+                            () -> CompletableFuture.supplyAsync(
+                                    () -> runCommand("restore", target, "--table=gangway.stored_statements"),
+                                    Thread::startVirtualThread))
+                    .limit(2)
+                    .toList();
+            TestCluster.waitUntilAsserted(() -> assertThat(target.queryRows(
+                            "SELECT count(*) FROM gangway.tickets WHERE team = 'admin' AND state = 'queued'"))
+                    .containsExactly("2"));
+            target.executeSql("ALTER TEAM admin RESUME");
+            assertThat(restores).map(CompletableFuture::join).anyMatch(result -> result.exitStatus() == 0);
+
+            assertThat(target.queryRows(VISIBLE_SQL)).isEqualTo(source.queryRows(VISIBLE_SQL));
+            assertThat(target.queryRows("SELECT count(*) - count(DISTINCT statement_id) FROM gangway.query_history"))
+                    .containsExactly("0");
+            assertThat(runCommand("restore", target, "--table=gangway.stored_statements")
+                            .requireSuccess())
+                    .contains("Added 0 rows");
+        }
+    }
+
+    @Test
+    void restoresNoOtherTableIntoTheSystemSchema() {
+        assertThat(runCommand("restore", source, "--table=rates", "--as=gangway.rates")
+                        .output())
+                .contains("permission denied for schema gangway");
     }
 
     @Test

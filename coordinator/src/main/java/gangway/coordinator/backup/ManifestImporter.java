@@ -10,6 +10,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Location;
 import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
 import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamOptions;
@@ -111,6 +112,7 @@ final class ManifestImporter {
         BackupTable table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
         // A later team with the name of a dropped owner would own the table.
         access.requireTeamExists(table.attributes().owner());
+        access.requireSchemaPrivilege(name.schema(), Privilege.CREATE);
         logRestore("TABLE " + name);
         importTable(
                 renameSequences(table.definition(), name),
