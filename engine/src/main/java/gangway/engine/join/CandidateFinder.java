@@ -14,6 +14,14 @@ interface CandidateFinder {
     /** Returns the first candidate from {@code start}, which is not before the key's first, or {@code end}. */
     int findEntry(int probeRow, int start, int end);
 
+    /**
+     * Writes the positions of consecutive candidates from the candidate {@code start} to {@code target}, and returns their count. It
+     * leaves at least one to the caller, so the entry after them is a candidate before {@code end}.
+     */
+    default int copyRun(int probeRow, int start, int end, int[] target, int targetIndex) {
+        return 0;
+    }
+
     default int getPosition(int entry) {
         return entry;
     }

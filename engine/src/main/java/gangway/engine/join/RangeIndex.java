@@ -133,6 +133,18 @@ final class RangeIndex {
         }
 
         @Override
+        public int copyRun(int probeRow, int start, int end, int[] target, int targetIndex) {
+            long bound = secondBounds[probeRow];
+            long[] images = secondMaxima[0];
+            int last = start;
+            while (last + 1 < end && images[last + 1] >= bound) {
+                last++;
+            }
+            System.arraycopy(positions, start, target, targetIndex, last - start);
+            return last - start;
+        }
+
+        @Override
         public int getPosition(int entry) {
             return positions[entry];
         }

@@ -27,6 +27,8 @@ final class RowMatcher {
     /** Beyond this many consecutive pairs, vector instructions list them faster. */
     private static final int MIN_FILLED_PAIR_COUNT = 16;
 
+    private static final int UNROLLED_PAIR_COUNT = 4;
+
     private final JoinLayout layout;
     private final JoinTable table;
     private final Driver driver;
@@ -141,19 +143,73 @@ final class RowMatcher {
         }
         // If one match decides a probe row, its pairs are tested in rounds of growing size.
         boolean[] decidedFlags = consumer != null || layout.table.tracksBuildRows() ? null : probeFlags;
+        if (decidedFlags == null && candidateFinder == null && table.unmatchedRanges == null) {
+            matchAllPairs(probe, probeFlags);
+            return;
+        }
         long maxPairCount = decidedFlags == null ? Integer.MAX_VALUE : 2;
         while (matchRound(probe, probeFlags, decidedFlags, maxPairCount)) {
             maxPairCount *= 4;
         }
     }
 
+    /** Tests every pair of each candidate. Most keys have few rows, and those are listed without a branch on their count. */
+    private void matchAllPairs(Batch probe, boolean @Nullable [] probeFlags) {
+        int capacity = reservePairs(probe);
+        int[] probeRows = this.probeRows;
+        int[] buildRows = this.buildRows;
+        ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
+        int[] candidateRows = candidates.getRows();
+        int count = 0;
+        for (int index = 0; index < candidates.getCount(); index++) {
+            int probeRow = candidateRows[index];
+            int offset = startOffsets[index];
+            int endOffset = endOffsets[index];
+            do {
+                if (count > capacity - UNROLLED_PAIR_COUNT) {
+                    if (!processPairs(listedRows, buildRows, count, probeFlags)) {
+                        return;
+                    }
+                    count = 0;
+                    driver.checkpoint();
+                }
+                int pairCount = Math.min(endOffset - offset, capacity - count);
+                if (pairCount > MIN_FILLED_PAIR_COUNT) {
+                    fillPairs(probeRow, offset, count, pairCount);
+                } else {
+                    // The next pairs overwrite the excess.
+                    for (int pairIndex = 0; pairIndex < UNROLLED_PAIR_COUNT; pairIndex++) {
+                        probeRows[count + pairIndex] = probeRow;
+                        buildRows[count + pairIndex] = offset + pairIndex;
+                    }
+                    pairCount = Math.min(pairCount, UNROLLED_PAIR_COUNT);
+                }
+                count += pairCount;
+                offset += pairCount;
+            } while (offset < endOffset);
+        }
+        var _ = processPairs(listedRows, buildRows, count, probeFlags);
+    }
+
+    /** Returns how many pairs of {@code probe} the arrays {@link #probeRows} and {@link #buildRows} now hold. */
+    private int reservePairs(Batch probe) {
+        int capacity = Math.clamp((long) probe.rowCount() * table.rowCount, UNROLLED_PAIR_COUNT, Batch.MAX_ROW_COUNT);
+        probeRows = Buffers.ensureCapacity(probeRows, capacity);
+        buildRows = Buffers.ensureCapacity(buildRows, capacity);
+        return capacity;
+    }
+
+    /** Lists {@code pairCount} pairs of {@code probeRow} and consecutive build rows, from {@code startIndex}. */
+    private void fillPairs(int probeRow, int firstBuildRow, int startIndex, int pairCount) {
+        Arrays.fill(probeRows, startIndex, startIndex + pairCount, probeRow);
+        Selections.fillAscending(buildRows, startIndex, pairCount, firstBuildRow);
+    }
+
     /** Tests up to {@code maxPairCount} further pairs of each undecided candidate, and returns whether any are left. */
     private boolean matchRound(
             Batch probe, boolean @Nullable [] probeFlags, boolean @Nullable [] decidedFlags, long maxPairCount) {
-        int capacity = (int) Math.min(Batch.MAX_ROW_COUNT, (long) probe.rowCount() * table.rowCount);
-        this.probeRows = Buffers.ensureCapacity(this.probeRows, capacity);
+        int capacity = reservePairs(probe);
         int[] probeRows = this.probeRows;
-        this.buildRows = Buffers.ensureCapacity(this.buildRows, capacity);
         int[] buildRows = this.buildRows;
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
@@ -172,10 +228,14 @@ final class RowMatcher {
             }
             offset = entries == null ? offset : entries.findFirstEntry(probeRow, offset, endOffset);
             for (int pairCount = 0; offset < endOffset && pairCount < maxPairCount; pairCount++) {
-                if (endOffset - offset > MIN_FILLED_PAIR_COUNT && entries == null && decidedFlags == null) {
+                if (endOffset - offset > MIN_FILLED_PAIR_COUNT && decidedFlags == null) {
                     int filledCount = Math.min(endOffset - offset, capacity - count) - 1;
-                    Arrays.fill(probeRows, count, count + filledCount, probeRow);
-                    Selections.fillAscending(buildRows, count, filledCount, offset);
+                    if (entries == null) {
+                        fillPairs(probeRow, offset, count, filledCount);
+                    } else {
+                        filledCount = entries.copyRun(probeRow, offset, offset + filledCount + 1, buildRows, count);
+                        Arrays.fill(probeRows, count, count + filledCount, probeRow);
+                    }
                     count += filledCount;
                     offset += filledCount;
                 }
