@@ -1,13 +1,15 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.ComparisonLoops;
 import gangway.engine.sort.KeyImages;
 import gangway.engine.vector.Selections;
 import gangway.expression.text.TextRows;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes min or max of strings. The {@link KeyImages image} of a string decides most comparisons, and holds all of a
@@ -23,6 +25,10 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
     private final LongStates images = new LongStates(Long.MIN_VALUE);
 
     private long[] rowImages = {};
+    private int[] changingRows = {};
+    private int[] tiedRows = {};
+    private long[] rowRanges = {};
+    private long[] groupRanges = {};
     private final byte[] shortText = new byte[Long.BYTES];
 
     /** The offset of each group's last long string in the upper half and its length in the lower, or {@link #NO_VALUE}. */
@@ -50,14 +56,54 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         long[] candidates = rowImages;
         KeyImages.computeImages(arguments[0], Selections.getIdentity(), 0, rowCount, 0, 0, candidates);
         long[] states = images.getValues();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        changingRows = Buffers.ensureCapacity(changingRows, rowCount);
+        int count = selectChangingRows(groups, text, nulls, rowCount);
+        for (int index = 0; index < count; index++) {
+            int rowIndex = changingRows[index];
             int group = groups[rowIndex];
-            long image = nulls != null && nulls[rowIndex] ? Long.MIN_VALUE : (candidates[rowIndex] + 1) ^ (sign >> 1);
-            if (KeyImages.hasMoreText(candidates[rowIndex]) && image >= states[group] && image != Long.MIN_VALUE) {
+            long image = toState(candidates[rowIndex]);
+            if (KeyImages.hasMoreText(candidates[rowIndex]) && image >= states[group]) {
                 addLongText(group, text, rowIndex, image == states[group]);
             }
             states[group] = Math.max(states[group], image);
         }
+    }
+
+    private long toState(long image) {
+        return (image + 1) ^ (sign >> 1);
+    }
+
+    /** Lists in {@link #changingRows} the rows that may beat their group's string from before this batch, and returns their count. */
+    private int selectChangingRows(int[] groups, TextRows text, boolean @Nullable [] nulls, int rowCount) {
+        tiedRows = Buffers.ensureCapacity(tiedRows, rowCount);
+        long[] states = images.getValues();
+        int count = 0;
+        int tiedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long image = toState(rowImages[rowIndex]);
+            long state = states[groups[rowIndex]];
+            int valueMask = nulls == null ? -1 : (int) Selections.getValueMask(nulls[rowIndex]);
+            changingRows[count] = rowIndex;
+            count += (image > state ? 1 : 0) & valueMask;
+            tiedRows[tiedCount] = rowIndex;
+            tiedCount += (image == state ? 1 : 0) & (KeyImages.hasMoreText(rowImages[rowIndex]) ? 1 : 0) & valueMask;
+        }
+        tiedCount = compareTiedRows(groups, text, tiedCount);
+        System.arraycopy(tiedRows, 0, changingRows, count, tiedCount);
+        return count + tiedCount;
+    }
+
+    /** Strings with a common prefix, such as invoice numbers, have equal images. Returns how many of {@link #tiedRows} remain. */
+    private int compareTiedRows(int[] groups, TextRows text, int count) {
+        rowRanges = Buffers.ensureCapacity(rowRanges, count);
+        groupRanges = Buffers.ensureCapacity(groupRanges, count);
+        long[] states = ranges.getValues();
+        for (int index = 0; index < count; index++) {
+            int start = text.getStart(tiedRows[index]);
+            rowRanges[index] = createRange(start, text.getEnd(tiedRows[index]) - start);
+            groupRanges[index] = states[groups[tiedRows[index]]];
+        }
+        return ComparisonLoops.retainGreaterRanges(text.bytes(), rowRanges, bytes, groupRanges, sign, tiedRows, count);
     }
 
     private void addLongText(int group, TextRows text, int rowIndex, boolean hasEqualImage) {
@@ -65,14 +111,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         int start = text.getStart(rowIndex);
         int length = text.getEnd(rowIndex) - start;
         if (!hasEqualImage
-                || sign
-                                * Arrays.compareUnsigned(
-                                        text.bytes(),
-                                        start,
-                                        start + length,
-                                        bytes,
-                                        getOffset(range),
-                                        getOffset(range) + (int) range)
+                || sign * ByteWords.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range)
                         > 0) {
             int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
             System.arraycopy(text.bytes(), start, bytes, offset, length);
@@ -111,7 +150,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
 
     /** Returns the offset of {@code length} free bytes. */
     private int allocateBytes(int length) {
-        if (length > bytes.length - usedByteCount) {
+        if (length > bytes.length - usedByteCount - ComparisonLoops.PREFIX_BYTES) {
             compactStrings(length);
         }
         usedByteCount += length;
@@ -125,7 +164,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         for (int group = 0; group < ranges.getGroupCount(); group++) {
             byteCount += Math.max(1, (int) states[group]);
         }
-        byte[] compacted = new byte[Math.toIntExact(2 * byteCount)];
+        byte[] compacted = new byte[Math.toIntExact(2 * byteCount + ComparisonLoops.PREFIX_BYTES)];
         usedByteCount = 0;
         for (int group = 0; group < ranges.getGroupCount(); group++) {
             if (states[group] != NO_VALUE) {
