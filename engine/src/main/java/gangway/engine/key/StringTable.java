@@ -38,7 +38,7 @@ final class StringTable {
     /** Creates an empty table with room for {@code stringCount} strings of {@code byteCount} bytes in total. */
     private StringTable(int stringCount, int byteCount, long[] slots) {
         builder.reserveRows(stringCount);
-        builder.reserveBytes(byteCount);
+        builder.reserveBytes(byteCount + ComparisonLoops.PREFIX_BYTES);
         strings = (TextVector) builder.build();
         this.slots = slots;
     }
@@ -181,6 +181,10 @@ final class StringTable {
 
     private void appendStrings(TextVector source, int[] rowIndexes, int offset, int count) {
         builder.appendSelected(source.withNulls(null), rowIndexes, offset, count);
+        // The vector comparison leaves the strings near the end of the array undecided, which in a small table are all
+        // of them.
+        builder.reserveBytes(
+                Math.addExact(((TextVector) builder.build()).offsets()[getSize()], ComparisonLoops.PREFIX_BYTES));
         strings = (TextVector) builder.build();
     }
 
