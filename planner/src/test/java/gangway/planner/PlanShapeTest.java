@@ -86,6 +86,22 @@ class PlanShapeTest {
         assertThat(getScannedTables(plan.stages().getFirst().root())).containsExactly("charges", "shipments");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "greatest(least(amount, 500) - 100, 0) * 0.01",
+                "abs(coalesce(amount, 0))",
+                "-coalesce(amount, 0)"
+            })
+    void sumsAmountsOfVaryingScaleAtOneFixedScale(String argument) {
+        DistributedPlan plan = planQuery("SELECT sum(%s) FROM charges".formatted(argument));
+
+        assertThat(findNodes(plan, Aggregate.class))
+                .flatMap(Aggregate::calls)
+                .isNotEmpty()
+                .noneMatch(call -> call.resultType().equals(DataType.NUMERIC));
+    }
+
     @Test
     void evaluatesFallibleAggregateArgumentOnlyAfterJoin() {
         DistributedPlan plan = planQuery(

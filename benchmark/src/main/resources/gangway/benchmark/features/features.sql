@@ -288,6 +288,10 @@ SELECT * FROM (
     FROM (SELECT o.*, v.country, v.referred_by FROM orders o JOIN visitors v ON v.visitor_id = o.visitor_id) t
     GROUP BY 1) u;
 
+-- tiered_sums
+SELECT country, sum(least(revenue, 100) * 0.02 + greatest(revenue - 100, 0) * 0.01), sum(abs(coalesce(revenue, 0) - 5))
+FROM page_views GROUP BY 1;
+
 -- pivot_table
 SELECT is_mobile::integer, {{50 sum(CASE WHEN page_id = # THEN revenue ELSE 0 END),}} count(*) FROM page_views GROUP BY 1;
 

@@ -31,7 +31,7 @@ record PaddedNumeric(Expression value, Expression scale, int minScale) {
     /** The scale repeats the conditions of the value, so nested conditional forms would make it grow quickly. */
     private static final int MAX_DEPTH = 8;
 
-    /** Returns null unless {@code numeric} only adds, subtracts, multiplies and chooses among values with fixed scales. */
+    /** Returns null unless {@code numeric} only adds, subtracts, multiplies, negates and chooses among values with fixed scales. */
     static @Nullable PaddedNumeric fromExpression(Expression numeric) {
         return padExpression(numeric, MAX_DEPTH);
     }
@@ -87,11 +87,39 @@ record PaddedNumeric(Expression value, Expression scale, int minScale) {
                         ? operands.getFirst()
                         : create(SpecialForms.createCoalesce(values), createCase(conditions, scales), minScale);
             }
-            default ->
-                operands.size() == 2
-                        ? padArithmetic(((Call) operation).getName(), operands.getFirst(), operands.getLast())
-                        : null;
+            default -> padCall(((Call) operation).getName(), operands);
         };
+    }
+
+    private static @Nullable PaddedNumeric padCall(String name, List<PaddedNumeric> operands) {
+        if (operands.size() == 1 && (name.equals("abs") || name.equals("-"))) {
+            PaddedNumeric operand = operands.getFirst();
+            return create(
+                    name.equals("abs")
+                            ? FunctionRegistry.resolveFunction(name, List.of(operand.value))
+                            : FunctionRegistry.resolvePrefixOperator(name, operand.value),
+                    operand.scale,
+                    operand.minScale);
+        }
+        if (operands.size() != 2) {
+            return null;
+        }
+        return name.equals("greatest") || name.equals("least")
+                ? padExtreme(name, operands.getFirst(), operands.getLast())
+                : padArithmetic(name, operands.getFirst(), operands.getLast());
+    }
+
+    /** The result has the scale of the first operand, unless the second is strictly better or the first is NULL. */
+    private static PaddedNumeric padExtreme(String name, PaddedNumeric first, PaddedNumeric second) {
+        DataType type = DataType.ofNumeric(DataType.UNSPECIFIED, Math.max(first.getMaxScale(), second.getMaxScale()));
+        Expression firstValue = new Cast(first.value, type, false);
+        Expression value =
+                FunctionRegistry.resolveFunction(name, List.of(firstValue, new Cast(second.value, type, false)));
+        Expression isFirst = FunctionRegistry.resolveOperator("=", value, firstValue);
+        return create(
+                value,
+                createCase(List.of(isFirst), List.of(first.scale, second.scale)),
+                Math.min(first.minScale, second.minScale));
     }
 
     private static @Nullable PaddedNumeric padArithmetic(String operator, PaddedNumeric left, PaddedNumeric right) {
