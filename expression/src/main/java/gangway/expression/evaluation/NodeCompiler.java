@@ -214,7 +214,7 @@ final class NodeCompiler {
             Expression expression = expressions.get(index);
             operands[index] = new Operand(
                     compileNode(expression, isNullFalse),
-                    Operand.isEager(expression) || isSharedColumnTest(expression));
+                    Operand.isEager(expression) || isSharedColumnTest(expression) || isSharedAmount(expression));
         }
         return operands;
     }
@@ -225,6 +225,11 @@ final class NodeCompiler {
                 ? KeyTest.fromCondition(expression)
                 : null;
         return test != null && test.key() instanceof ColumnReference;
+    }
+
+    /** Each period of a report repeats an amount such as {@code coalesce(debit, 0) - coalesce(credit, 0)} under its own condition. */
+    private boolean isSharedAmount(Expression expression) {
+        return !sharedResults.isEmpty() && sharedResults.containsKey(expression) && Operand.isBoundedAmount(expression);
     }
 
     private Node compileLogical(boolean isConjunction, List<Expression> operands, boolean isNullFalse) {
