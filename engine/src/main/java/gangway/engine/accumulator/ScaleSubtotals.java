@@ -4,7 +4,6 @@ import gangway.columnar.Buffers;
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.simd.ReductionLoops;
-import java.util.Arrays;
 
 /**
  * Sums a batch of numerics by group and scale, so that no row is rescaled. A value is split into three signed limbs of 40 bits, whose
@@ -28,10 +27,9 @@ final class ScaleSubtotals {
 
     private static final int MIN_ROWS_PER_GROUP = 12;
 
-    private final long[][] sumsByLimb = new long[3][0];
+    private final LongStates[] sumsByLimb = {new LongStates(0), new LongStates(0), new LongStates(0)};
     private long[] limbs = {};
-    private int minScale;
-    private int slotsPerGroup;
+    private int[] slots = {};
 
     /** Passes the sums of {@code values}, which has no NULL, to {@code consumer}, unless they are too many or too large. */
     boolean trySumRows(int[] groups, int groupCount, DecimalVector values, int rowCount, SubtotalConsumer consumer) {
@@ -39,8 +37,8 @@ final class ScaleSubtotals {
             return false;
         }
         ReductionLoops.Bounds scales = ReductionLoops.findBounds(values.scales(), rowCount);
-        minScale = scales.minimum();
-        slotsPerGroup = scales.maximum() - minScale + 1;
+        int minScale = scales.minimum();
+        int slotsPerGroup = scales.maximum() - minScale + 1;
         int slotCount = groupCount * slotsPerGroup;
         if (slotCount > rowCount) {
             return false;
@@ -53,16 +51,18 @@ final class ScaleSubtotals {
                 return false;
             }
         }
-        for (int limbIndex = 0; limbIndex < sumsByLimb.length; limbIndex++) {
-            sumsByLimb[limbIndex] = Buffers.ensureCapacity(sumsByLimb[limbIndex], slotCount);
-            Arrays.fill(sumsByLimb[limbIndex], 0, slotCount, 0);
+        for (LongStates sums : sumsByLimb) {
+            sums.clear();
+            sums.growGroups(slotCount);
         }
-        addLimbs(groups, values.scales(), rowCount, sumsByLimb[0]);
+        int[] rowSlots =
+                slotsPerGroup == 1 ? groups : computeSlots(groups, values.scales(), minScale, slotsPerGroup, rowCount);
+        sumsByLimb[0].addValues(rowSlots, limbs, rowCount);
         if (isWide && extractMiddleLimbs(values.highs(), values.lows(), rowCount, limbs)) {
-            addLimbs(groups, values.scales(), rowCount, sumsByLimb[1]);
+            sumsByLimb[1].addValues(rowSlots, limbs, rowCount);
         }
         if (isWide && extractUpperLimbs(values.highs(), rowCount, limbs)) {
-            addLimbs(groups, values.scales(), rowCount, sumsByLimb[2]);
+            sumsByLimb[2].addValues(rowSlots, limbs, rowCount);
         }
         for (int group = 0, slot = 0; group < groupCount; group++) {
             for (int scale = minScale; scale <= scales.maximum(); scale++) {
@@ -72,26 +72,26 @@ final class ScaleSubtotals {
         return true;
     }
 
-    private void addLimbs(int[] groups, byte[] scales, int rowCount, long[] sums) {
-        long[] addends = limbs;
-        int stride = slotsPerGroup;
-        int firstScale = minScale;
+    private int[] computeSlots(int[] groups, byte[] scales, int minScale, int slotsPerGroup, int rowCount) {
+        slots = Buffers.ensureCapacity(slots, rowCount);
+        int[] results = slots;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            sums[groups[rowIndex] * stride + scales[rowIndex] - firstScale] += addends[rowIndex];
+            results[rowIndex] = groups[rowIndex] * slotsPerGroup + scales[rowIndex] - minScale;
         }
+        return results;
     }
 
     private void emitSubtotal(int slot, int group, int scale, SubtotalConsumer consumer) {
-        if (sumsByLimb[0][slot] == 0) {
+        if (sumsByLimb[0].getValues()[slot] == 0) {
             return;
         }
-        long lower = sumsByLimb[0][slot] >> COUNT_BITS;
-        long middle = sumsByLimb[1][slot];
+        long lower = sumsByLimb[0].getValues()[slot] >> COUNT_BITS;
+        long middle = sumsByLimb[1].getValues()[slot];
         long low = lower + (middle << LIMB_BITS);
         long high = (lower >> 63)
                 + (middle >> UNUSED_BITS)
                 + Decimal.getBorrow(low, lower)
-                + (sumsByLimb[2][slot] << (2 * LIMB_BITS - Long.SIZE));
+                + (sumsByLimb[2].getValues()[slot] << (2 * LIMB_BITS - Long.SIZE));
         consumer.addValue(group, high, low, scale);
     }
 

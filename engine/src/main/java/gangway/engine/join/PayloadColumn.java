@@ -184,6 +184,7 @@ final class PayloadColumn {
 
     /** Turns codes back into values. Confined to one driver. */
     final class Decoder {
+        private final Gatherer gatherer = new Gatherer(type);
         private int[] indexes = {};
         private double[] doubles = {};
 
@@ -209,8 +210,7 @@ final class PayloadColumn {
                 FlagLoops.replaceFlagged(indexes, nulls, count, 0, indexes);
             }
             return dictionary == null
-                    ? new Gatherer(type)
-                            .gather(requireNonNull(indexedValues), indexes, count)
+                    ? gatherer.gather(requireNonNull(indexedValues), indexes, count)
                             .withNulls(nulls)
                     : new DictionaryVector(indexes, dictionary, nulls);
         }

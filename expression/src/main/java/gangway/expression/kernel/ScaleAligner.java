@@ -2,6 +2,7 @@ package gangway.expression.kernel;
 
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
+import gangway.columnar.simd.ReductionLoops;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +38,17 @@ final class ScaleAligner {
     private static @Nullable DecimalVector extendScales(
             DecimalVector source, byte[] newScales, int rowCount, DecimalVector target) {
         byte[] scales = source.scales();
-        int spareBitCount = Decimal.MAX_BIT_LENGTH - 1 - DecimalLoops.findBitLength(source, rowCount);
+        int bitLength = DecimalLoops.findBitLength(source, rowCount);
+        int spareBitCount = Decimal.MAX_BIT_LENGTH - 1 - bitLength;
         if (Arrays.equals(scales, 0, rowCount, newScales, 0, rowCount)) {
             return spareBitCount < 0 ? null : source;
+        }
+        int exponentBound = ReductionLoops.findBounds(newScales, rowCount).maximum()
+                - ReductionLoops.findBounds(scales, rowCount).minimum();
+        if (exponentBound <= Decimal.estimateExponent(Long.SIZE - 2 - bitLength)) {
+            extendLongs(source.lows(), scales, newScales, rowCount, target.lows());
+            DecimalVector.extendSigns(target.lows(), rowCount, target.highs());
+            return target;
         }
         int maxExponent = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -51,5 +60,12 @@ final class ScaleAligner {
             target.lows()[rowIndex] = low * Decimal.getPowerLow(exponent);
         }
         return maxExponent <= Decimal.estimateExponent(spareBitCount) ? target : null;
+    }
+
+    /** Serves the batches whose results fit in 64 bits, as most amounts do. */
+    private static void extendLongs(long[] values, byte[] scales, byte[] newScales, int rowCount, long[] results) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = values[rowIndex] * Decimal.getPowerLow(newScales[rowIndex] - scales[rowIndex]);
+        }
     }
 }
