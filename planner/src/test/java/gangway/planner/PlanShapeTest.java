@@ -94,12 +94,14 @@ class PlanShapeTest {
                 "-coalesce(amount, 0)"
             })
     void sumsAmountsOfVaryingScaleAtOneFixedScale(String argument) {
-        DistributedPlan plan = planQuery("SELECT sum(%s) FROM charges".formatted(argument));
-
-        assertThat(findNodes(plan, Aggregate.class))
-                .flatMap(Aggregate::calls)
-                .isNotEmpty()
-                .noneMatch(call -> call.resultType().equals(DataType.NUMERIC));
+        for (String sql :
+                List.of("SELECT sum(%s) FROM charges", "SELECT sum(net * 2) FROM (SELECT %s AS net FROM charges) c")) {
+            assertThat(findNodes(planQuery(sql.formatted(argument)), Aggregate.class))
+                    .as(sql)
+                    .flatMap(Aggregate::calls)
+                    .isNotEmpty()
+                    .noneMatch(call -> call.resultType().equals(DataType.NUMERIC));
+        }
     }
 
     @Test

@@ -36,7 +36,8 @@ class TextExtremumAccumulatorTest {
             for (int group : groups) {
                 String value = random.nextInt(10) < batchIndex % 2 ? null : prefix + drawSuffix(random);
                 values.appendValue(value);
-                if (value != null && (expected[group] == null || sign * value.compareTo(expected[group]) > 0)) {
+                if (value != null
+                        && (expected[group] == null || Integer.signum(value.compareTo(expected[group])) == sign)) {
                     expected[group] = value;
                 }
             }

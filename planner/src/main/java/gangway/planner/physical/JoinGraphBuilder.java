@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class JoinGraphBuilder {
     /** Inlining a projection can multiply the size of expressions, so a path through more of them ends the graph. */
-    private static final int MAX_INLINED_PROJECTIONS = 3;
+    static final int MAX_INLINED_PROJECTIONS = 3;
 
     private final RelPlanner planner;
     private final List<GraphInput> inputs = new ArrayList<>();

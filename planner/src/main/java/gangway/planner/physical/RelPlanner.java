@@ -174,8 +174,10 @@ final class RelPlanner {
     }
 
     /** Plans an aggregation whose column references are fields of {@code input}. */
-    Subplan planAggregation(QueryNode input, Aggregation overFields) {
-
+    Subplan planAggregation(QueryNode input, Aggregation aggregation) {
+        // A graph inlines the projections above its joins by itself.
+        Aggregation overFields =
+                JoinGraphBuilder.isFlattenable(input) ? aggregation : SumSplitter.inlineAmounts(aggregation, input);
         JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs());
         Aggregation requested = overFields.withInputs(graph.getOutputs());
         Map<Measure, SumSplitter.SplitSum> splitSums = SumSplitter.splitSums(requested, graph, context);

@@ -16,6 +16,8 @@ import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.value.Integers;
 import gangway.sql.algebra.AggregateComputation;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +106,50 @@ final class SumSplitter {
     }
 
     private SumSplitter() {}
+
+    /**
+     * Replaces the numerics that projections at the top of {@code input} compute by their definitions, in each measure that can
+     * then be split. Views and BI tools define an amount in one query and sum it in the next.
+     */
+    static Aggregation inlineAmounts(Aggregation aggregation, QueryNode input) {
+        List<Map<ColumnReference, Expression>> projections = new ArrayList<>();
+        for (QueryNode node = input;
+                (node instanceof QueryNode.Extend || node instanceof QueryNode.Filter)
+                        && projections.size() < JoinGraphBuilder.MAX_INLINED_PROJECTIONS;
+                node = ((QueryNode.Unary) node).input()) {
+            if (node instanceof QueryNode.Extend extend) {
+                Map<ColumnReference, Expression> amounts = new HashMap<>();
+                extend.definitions().stream()
+                        .filter(definition -> definition.column().type().equals(DataType.NUMERIC))
+                        .forEach(definition -> amounts.put(definition.column(), definition.value()));
+                if (!amounts.isEmpty()) {
+                    projections.add(amounts);
+                }
+            }
+        }
+        return projections.isEmpty()
+                ? aggregation
+                : new Aggregation(
+                        aggregation.keys(),
+                        aggregation.measures().stream()
+                                .map(measure -> inlineAmounts(measure, projections))
+                                .toList());
+    }
+
+    private static Measure inlineAmounts(Measure measure, List<Map<ColumnReference, Expression>> projections) {
+        List<Expression> arguments = new ArrayList<>(measure.arguments());
+        for (Map<ColumnReference, Expression> amounts : projections) {
+            arguments.replaceAll(argument -> QueryNodes.substituteColumns(argument, amounts));
+        }
+        Measure inlined = new Measure(
+                measure.function(),
+                arguments,
+                measure.isDistinct(),
+                measure.filter(),
+                measure.orderBy(),
+                measure.type());
+        return measure.type().equals(DataType.NUMERIC) && splitSum(inlined) != null ? inlined : measure;
+    }
 
     /** Returns the measures of {@code aggregation} that are worth splitting. {@code graph} produces its input. */
     static Map<Measure, SplitSum> splitSums(Aggregation aggregation, JoinGraph graph, PlanContext context) {
