@@ -250,12 +250,10 @@ public final class CollectedValues {
     private List<Accumulator> accumulateEntries(int groupCount, Driver driver) {
         List<Accumulator> functions = calls.stream().map(Accumulators::create).toList();
         functions.forEach(function -> function.growGroups(groupCount));
-        values.readEntries(
-                calls.stream().anyMatch(call -> call.function() != AggregateFunction.COUNT),
-                (groups, columns, count) -> {
-                    functions.forEach(function -> function.addValues(groups, columns, count));
-                    driver.checkpoint();
-                });
+        values.readEntries(needsValues(), (groups, columns, count) -> {
+            functions.forEach(function -> function.addValues(groups, columns, count));
+            driver.checkpoint();
+        });
         return functions;
     }
 
@@ -318,9 +316,13 @@ public final class CollectedValues {
         return rowCount;
     }
 
+    private boolean needsValues() {
+        return calls.stream().anyMatch(call -> call.function() != AggregateFunction.COUNT);
+    }
+
     private GroupedValues createValues() {
         lookupCount = 0;
         List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());
-        return definition.isCounted() ? new CountedValues(valueTypes) : new DistinctValues(valueTypes);
+        return definition.isCounted() ? new CountedValues(valueTypes) : new DistinctValues(valueTypes, needsValues());
     }
 }

@@ -25,9 +25,10 @@ final class DistinctValues implements GroupedValues {
     /** Whether the strings have turned out to be few, although the first rows repeated none. */
     private boolean hasFewRepeatedTexts;
 
-    DistinctValues(List<DataType> types) {
+    /** {@code needsValues} is false if the values are only counted. */
+    DistinctValues(List<DataType> types, boolean needsValues) {
         this.types = types;
-        entries = new ValueBitmap(types);
+        entries = needsValues && types.contains(DataType.NUMERIC) ? new ValuesByGroup(types) : new ValueBitmap(types);
     }
 
     @Override

@@ -4,7 +4,13 @@ import gangway.engine.accumulator.GroupedRowConsumer;
 
 /** The distinct values of each group. A value has one or more columns. Not thread-safe. */
 sealed interface GroupedValues extends GroupedRowConsumer
-        permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, UniqueTexts, CountedValues {
+        permits DistinctValues,
+                ValueBitmap,
+                PartitionedCodes,
+                PartitionedTexts,
+                UniqueTexts,
+                CountedValues,
+                ValuesByGroup {
     /** Returns the number of values in a table that each row must look up. */
     default int getNumberedValueCount() {
         return 0;

@@ -31,7 +31,7 @@ class DistinctValuesTest {
     @MethodSource("generateSeeds")
     void listsEachPairOnce(int seed) {
         Random random = new Random(KeyHash.hashLong(seed));
-        DistinctValues set = new DistinctValues(List.of(DataType.BIGINT));
+        DistinctValues set = new DistinctValues(List.of(DataType.BIGINT), true);
         Set<List<Long>> expected = new HashSet<>();
         int groupCount = 1;
         long valueCount = 4;
@@ -60,8 +60,8 @@ class DistinctValuesTest {
     void listsEachStringOnceAfterMergingLargeSets() {
         Random random = new Random(1);
         List<DataType> types = List.of(DataType.TEXT);
-        DistinctValues first = new DistinctValues(types);
-        DistinctValues second = new DistinctValues(types);
+        DistinctValues first = new DistinctValues(types, true);
+        DistinctValues second = new DistinctValues(types, true);
         int[] groupMap = {1, 0};
         Set<String> expected = new HashSet<>();
         for (int batchIndex = 0; batchIndex < 600; batchIndex++) {
