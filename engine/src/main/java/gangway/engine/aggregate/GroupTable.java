@@ -116,6 +116,10 @@ final class GroupTable {
         return rowCount;
     }
 
+    boolean isIndexHashed() {
+        return keys.isIndexHashed();
+    }
+
     void expectGroups(int groupCount) {
         keys.expectKeys(groupCount);
     }

@@ -30,6 +30,9 @@ abstract class LocalAggregation implements Operator {
 
     private boolean isBypassed;
 
+    /** Whether some groups have left the table, so that all will be merged. */
+    private boolean hasFlushed;
+
     /** Whether the keys have turned out to be few, although the first rows repeated none. */
     private boolean hasResumed;
 
@@ -90,7 +93,12 @@ abstract class LocalAggregation implements Operator {
                                 && layout.canConvertStates()
                                 && tableRowCount - groupCount < tableRowCount / 8));
         boolean hasMemory = table.tryReserveMemory();
-        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && (isMergeExpected() || layout.hasStateInput))) {
+        boolean isFlushCheaper = isMergeExpected()
+                || layout.hasStateInput
+                || hasFlushed
+                || (groupCount > MAX_CACHED_GROUP_COUNT && table.isIndexHashed());
+        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && isFlushCheaper)) {
+            hasFlushed = true;
             isBypassed = layout.canConvertRows(isMergeLocal())
                     && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             if (hasMemory && !isBypassed) {

@@ -87,6 +87,11 @@ final class DependentKeyTable implements KeyNumbering {
     }
 
     @Override
+    public boolean isIndexHashed() {
+        return table.isIndexHashed();
+    }
+
+    @Override
     public long getRetainedBytes() {
         long retainedBytes = table.getRetainedBytes();
         for (DependentColumn dependent : dependents) {

@@ -64,7 +64,8 @@ final class StringTable {
             boolean insertsAbsent,
             int[] hashes,
             int[] matches,
-            long[] ids) {
+            long[] ids,
+            Prefetcher prefetcher) {
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
         }
@@ -75,6 +76,7 @@ final class StringTable {
             prefetchSlots(hashes, count, ids);
             matchCount = findHashes(slots, hashes, count, ids, matches);
         }
+        prefetcher.prefetchStrings(strings, ids, matches, matchCount);
         int undecidedCount = ComparisonLoops.removeEqualRows(
                 source.bytes(),
                 source.offsets(),
@@ -117,6 +119,7 @@ final class StringTable {
         newRows = Buffers.ensureCapacity(newRows, count);
         int newCount;
         int matchCount = count;
+        prefetchSlots(hashes, count, ids);
         if (areMostKnown) {
             probeTwoSlots(slots, hashes, count, newRows);
             Codes.widenCodes(newRows, 0, count, ids);
@@ -124,7 +127,6 @@ final class StringTable {
                     hashes, rowIndexes, matches, Selections.selectNegative(newRows, count, matches), ids);
             Selections.fillAscending(matches, 0, count, 0);
         } else {
-            prefetchSlots(hashes, count, ids);
             matchCount = insertHashes(hashes, rowIndexes, count, ids, matches);
             newCount = count - matchCount;
         }
