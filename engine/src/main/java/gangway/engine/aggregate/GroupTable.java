@@ -116,10 +116,6 @@ final class GroupTable {
         return rowCount;
     }
 
-    boolean isIndexHashed() {
-        return keys.isIndexHashed();
-    }
-
     void expectGroups(int groupCount) {
         keys.expectKeys(groupCount);
     }

@@ -30,9 +30,6 @@ abstract class LocalAggregation implements Operator {
 
     private boolean isBypassed;
 
-    /** Whether some groups have left the table, so that all will be merged. */
-    private boolean hasFlushed;
-
     /** Whether the keys have turned out to be few, although the first rows repeated none. */
     private boolean hasResumed;
 
@@ -93,12 +90,7 @@ abstract class LocalAggregation implements Operator {
                                 && layout.canConvertStates()
                                 && tableRowCount - groupCount < tableRowCount / 8));
         boolean hasMemory = table.tryReserveMemory();
-        boolean isFlushCheaper = isMergeExpected()
-                || layout.hasStateInput
-                || hasFlushed
-                || (groupCount > MAX_CACHED_GROUP_COUNT && table.isIndexHashed());
-        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && isFlushCheaper)) {
-            hasFlushed = true;
+        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && (isMergeExpected() || layout.hasStateInput))) {
             isBypassed = layout.canConvertRows(isMergeLocal())
                     && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             if (hasMemory && !isBypassed) {

@@ -87,11 +87,6 @@ final class DependentKeyTable implements KeyNumbering {
     }
 
     @Override
-    public boolean isIndexHashed() {
-        return table.isIndexHashed();
-    }
-
-    @Override
     public long getRetainedBytes() {
         long retainedBytes = table.getRetainedBytes();
         for (DependentColumn dependent : dependents) {

@@ -31,9 +31,6 @@ public sealed interface KeyNumbering permits KeyTable, DependentKeyTable {
     /** Removes all keys, and keeps the arrays for similar keys. No finder may have been created. */
     void clear();
 
-    /** Returns whether similar keys have unrelated slots, so that even sorted input accesses the index at random. */
-    boolean isIndexHashed();
-
     long getRetainedBytes();
 
     /** Returns the bytes that the next insertion may need beyond twice the retained ones, while it copies text buffers. */

@@ -135,11 +135,6 @@ public final class KeyTable implements KeyNumbering {
     }
 
     @Override
-    public boolean isIndexHashed() {
-        return index instanceof HashKeyIndex;
-    }
-
-    @Override
     public long getRetainedBytes() {
         long retainedBytes = index.getRetainedBytes();
         for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {

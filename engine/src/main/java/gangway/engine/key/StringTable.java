@@ -64,8 +64,7 @@ final class StringTable {
             boolean insertsAbsent,
             int[] hashes,
             int[] matches,
-            long[] ids,
-            Prefetcher prefetcher) {
+            long[] ids) {
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
         }
@@ -76,7 +75,6 @@ final class StringTable {
             prefetchSlots(hashes, count, ids);
             matchCount = findHashes(slots, hashes, count, ids, matches);
         }
-        prefetcher.prefetchStrings(strings, ids, matches, matchCount);
         int undecidedCount = ComparisonLoops.removeEqualRows(
                 source.bytes(),
                 source.offsets(),
@@ -119,7 +117,6 @@ final class StringTable {
         newRows = Buffers.ensureCapacity(newRows, count);
         int newCount;
         int matchCount = count;
-        prefetchSlots(hashes, count, ids);
         if (areMostKnown) {
             probeTwoSlots(slots, hashes, count, newRows);
             Codes.widenCodes(newRows, 0, count, ids);
@@ -127,6 +124,7 @@ final class StringTable {
                     hashes, rowIndexes, matches, Selections.selectNegative(newRows, count, matches), ids);
             Selections.fillAscending(matches, 0, count, 0);
         } else {
+            prefetchSlots(hashes, count, ids);
             matchCount = insertHashes(hashes, rowIndexes, count, ids, matches);
             newCount = count - matchCount;
         }

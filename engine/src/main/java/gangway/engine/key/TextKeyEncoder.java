@@ -11,7 +11,6 @@ import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.SelectionLoops;
-import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.Selections;
 import gangway.engine.vector.TextVectors;
 import java.util.Arrays;
@@ -27,7 +26,6 @@ public final class TextKeyEncoder implements KeyEncoder {
     private final StringTable strings;
     private final boolean isReadOnly;
     private final TextHasher hasher = new TextHasher();
-    private final Prefetcher prefetcher = new Prefetcher();
     private long[] codes = {};
     private int[] hashes = {};
     private int[] matches = {};
@@ -178,6 +176,6 @@ public final class TextKeyEncoder implements KeyEncoder {
         hashes = Buffers.ensureCapacity(hashes, count);
         matches = Buffers.ensureCapacity(matches, count);
         TextVectors.hashRows(hasher, source, rowIndexes, count, hashes);
-        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes, prefetcher);
+        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes);
     }
 }

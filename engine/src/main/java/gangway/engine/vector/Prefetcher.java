@@ -1,6 +1,5 @@
 package gangway.engine.vector;
 
-import gangway.columnar.TextVector;
 import gangway.columnar.simd.ReductionLoops;
 import java.util.Arrays;
 
@@ -12,9 +11,6 @@ import java.util.Arrays;
 public final class Prefetcher {
     /** A smaller array is likely to stay in the L2 cache. */
     private static final int MIN_ARRAY_BYTES = 256 << 10;
-
-    /** An array of strings may be half empty, and its frequent strings stay in the cache. */
-    private static final int MIN_TEXT_BYTES = 2 << 20;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long MAX_BYTES_PER_ROW = 4 * CACHE_LINE_BYTES;
@@ -46,24 +42,6 @@ public final class Prefetcher {
                 index < end;
                 index += CACHE_LINE_BYTES / Integer.BYTES) {
             bits |= array[index];
-        }
-        loadedBits = bits;
-    }
-
-    /**
-     * Prefetches both ends of the strings whose rows are at the first {@code count} {@code indexes} of {@code rows}, unless
-     * {@code strings} is small. Its array must extend beyond the last string.
-     */
-    public void prefetchStrings(TextVector strings, long[] rows, int[] indexes, int count) {
-        byte[] bytes = strings.bytes();
-        int[] offsets = strings.offsets();
-        if (bytes.length < MIN_TEXT_BYTES) {
-            return;
-        }
-        int bits = 0;
-        for (int position = 0; position < count; position++) {
-            int row = (int) rows[indexes[position]];
-            bits |= bytes[offsets[row]] | bytes[offsets[row + 1]];
         }
         loadedBits = bits;
     }
