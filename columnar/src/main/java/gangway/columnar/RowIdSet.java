@@ -117,6 +117,15 @@ public final class RowIdSet {
         return fromBitmaps(remaining);
     }
 
+    /** Returns the ids of the writes within both inclusive bounds. */
+    public RowIdSet selectWrites(long minWriteId, long maxWriteId) {
+        int startResult = Arrays.binarySearch(writeIds, minWriteId);
+        int endResult = Arrays.binarySearch(writeIds, maxWriteId);
+        int start = startResult < 0 ? -startResult - 1 : startResult;
+        int end = endResult < 0 ? -endResult - 1 : endResult + 1;
+        return new RowIdSet(Arrays.copyOfRange(writeIds, start, end), Arrays.copyOfRange(rowIndexes, start, end));
+    }
+
     public RowIdSet computeUnion(RowIdSet other) {
         return combineWith(other, (left, right) -> RoaringBitmap.or(left, right));
     }

@@ -57,7 +57,8 @@ final class RowLocator {
         if (!result.ids().equals(ids)) {
             RoaringBitmap changedPositions = new RoaringBitmap();
             searchRows(
-                    ids.computeSymmetricDifference(result.ids()), (position, _, _) -> changedPositions.add(position));
+                    selectCandidates(ids).computeSymmetricDifference(selectCandidates(result.ids())),
+                    (position, _, _) -> changedPositions.add(position));
             result = new Result(
                     ids,
                     changedPositions.isEmpty()
@@ -73,7 +74,7 @@ final class RowLocator {
         Map<Long, RoaringBitmap> storedIds = new HashMap<>();
         if (storesIds) {
             searchRows(
-                    ids,
+                    selectCandidates(ids),
                     (_, originId, rowIndex) -> storedIds
                             .computeIfAbsent(originId, _ -> new RoaringBitmap())
                             .add(rowIndex));
@@ -86,6 +87,18 @@ final class RowLocator {
     /** Finds the rows that a layout change has copied into this segment from {@code sources}, which are file ids and positions. */
     void searchCopies(RowIdSet sources, RowConsumer consumer) {
         searchRows(StoredColumn.SOURCE_FILE_ID, StoredColumn.SOURCE_POSITION, sources, consumer);
+    }
+
+    /** Omits the writes outside this segment's range. Most deletions of a shard concern its oldest segment, and none of the others. */
+    private RowIdSet selectCandidates(RowIdSet ids) {
+        long minWriteId = Long.MAX_VALUE;
+        long maxWriteId = Long.MIN_VALUE;
+        for (RowGroup rowGroup : rowGroups) {
+            Chunk writeIds = requireNonNull(rowGroup.findChunk(StoredColumn.WRITE_ID.columnId()));
+            minWriteId = Math.min(minWriteId, writeIds.minimum());
+            maxWriteId = Math.max(maxWriteId, writeIds.maximum());
+        }
+        return ids.selectWrites(minWriteId, maxWriteId);
     }
 
     private void searchRows(RowIdSet ids, RowConsumer consumer) {

@@ -26,6 +26,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class ScanCursor {
     static final int MAX_BATCH_BYTES = 1 << 20;
 
+    /** Up to this many selected rows, as in a lookup by key, probing for each is cheaper than visiting the range's deletions. */
+    private static final int MAX_PROBED_ROW_COUNT = 16;
+
     private final TableScan scan;
     private final ColumnReader[] readers;
     private final RowGroupFilter filter;
@@ -191,14 +194,22 @@ public final class ScanCursor {
         }
         applyKeyFilters(range);
         filter.filterRows(range, /* readsPayloads= */ true, selection);
-        RoaringBitmap deletedRows = current.deletedRows;
+        if (current.deletedRows != null && selection.getCount() > 0) {
+            removeDeletedRows(current.deletedRows, range);
+        }
+    }
+
+    private void removeDeletedRows(RoaringBitmap deletedRows, RowRange range) {
         int firstRowIndex = range.getFirstRowIndex();
-        if (deletedRows != null && selection.getCount() > 0) {
-            PeekableIntIterator positions = deletedRows.getIntIterator();
-            positions.advanceIfNeeded(firstRowIndex);
-            while (positions.hasNext() && positions.peekNext() - firstRowIndex < range.rowCount()) {
-                selection.removeRow(positions.next() - firstRowIndex);
-            }
+        if (selection.getCount() <= MAX_PROBED_ROW_COUNT) {
+            int[] rows = selection.getRows();
+            selection.retainIf(index -> !deletedRows.contains(firstRowIndex + rows[index]));
+            return;
+        }
+        PeekableIntIterator positions = deletedRows.getIntIterator();
+        positions.advanceIfNeeded(firstRowIndex);
+        while (positions.hasNext() && positions.peekNext() - firstRowIndex < range.rowCount()) {
+            selection.removeRow(positions.next() - firstRowIndex);
         }
     }
 
