@@ -563,6 +563,17 @@ class SchedulingTest {
         assertThat(change.isValid(catalog)).isTrue();
     }
 
+    @Test
+    void spreadsTheLookupsOfABatchOverAllWorkers() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        TableDefinition table = catalog.getTable("charges");
+
+        DistributedPlan plan = Planner.planChanges(
+                table, List.of(), table.getColumnTypes(), createCharges(table, 4000), new ExecutionTarget(catalog, 48));
+
+        assertThat(plan.vector().getWorkerCount()).isEqualTo(4);
+    }
+
     private static Batch createCharges(TableDefinition table, int rowCount) {
         return Batch.fromRows(
                 table.getColumnTypes(),

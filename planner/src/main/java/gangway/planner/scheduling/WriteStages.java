@@ -44,6 +44,12 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
     /** The work of encoding and storing one byte. */
     private static final double BYTE_WORK = 5;
 
+    /** The work of looking up and applying one row of a batch. See journal/writes-during-close.md. */
+    private static final double CHANGED_ROW_WORK = 4000;
+
+    /** The work of opening a shard for such lookups, which locates its latest deletions. */
+    private static final double CHANGED_SHARD_WORK = 500_000;
+
     /**
      * Extends the last stage of {@code plan}.
      *
@@ -85,6 +91,11 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
                 new ExchangeSource(plan.stages().size() - 1, rows.getOutputTypes()), write.table(), write.operation());
         Partitioning toWriters = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
         double writeWork = BYTE_WORK * query.rowCount() * query.rowBytes();
+        if (write.operation() == TableWrite.Operation.CHANGE) {
+            writeWork += CHANGED_ROW_WORK * query.rowCount()
+                    + CHANGED_SHARD_WORK
+                            * Math.min(query.rowCount(), write.table().getShardCount());
+        }
         return List.of(
                 new StageTemplate(
                         rows, toWriters, query.hasFreeWidth(), query.work(), query.rowCount(), query.rowBytes()),
