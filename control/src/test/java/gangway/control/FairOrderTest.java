@@ -34,6 +34,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FairOrderTest {
     private static final String TEAM = "finance";
@@ -79,6 +81,20 @@ final class FairOrderTest {
 
         assertThat(drainQueue()).containsExactly(tickets.get(0), tickets.get(1), tickets.get(3), tickets.get(2));
         assertThat(cluster.getTicket(tickets.get(3)).priority()).isEqualTo(URGENT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAIR, 8, 24", "FAIR, 16, 32", "FAIR, 32, 36", "BACKFILL, 8, 36"})
+    void admitsAsManyLongTicketsAsFillTheCores(QueueOrder order, int coreCount, int expectedCount) {
+        ControlFixture.Coordinator submitter = new ControlFixture(1, 256, coreCount).startCoordinator("coordinator-0");
+        submitter.createTeam(TEAM, new TeamOptions(48, null, null, null, order, null));
+
+        for (int count = 0; count < 48; count++) {
+            submitter.performEffects(submitter.controller.submitQuery(
+                    submitter.controller.allocateId(), createRequest("ana", NORMAL, null), SERIAL_DEMAND));
+        }
+
+        assertThat(submitter.listEffects(CoordinatorEffect.TicketGranted.class)).hasSize(expectedCount);
     }
 
     @Test

@@ -96,6 +96,12 @@ public final class AdmissionScheduler {
         ledger.setTeamCount(teams.size());
     }
 
+    /** Sets the cores of a worker that has a capacity in the ledger. */
+    public void setCoreCount(int workerIndex, int coreCount) {
+        ledger.setCoreCount(workerIndex, coreCount);
+        teamsByName.values().forEach(team -> team.setMaxCoreCount(ledger.getMaxCoreCount()));
+    }
+
     /** Appends a request without a vector to the team's queue. */
     public AdmissionRequest enqueueTicket(long ticketId, String teamName, String userName, Priority priority) {
         TeamQueue team = getTeam(teamName);

@@ -30,6 +30,7 @@ public final class CapacityLedger {
     final FloorLedger floor = new FloorLedger();
     private final GrantTable grants = new GrantTable();
     private final Map<Long, AdmissionRequest> requestsByGrantIndex = new LinkedHashMap<>();
+    private int maxCoreCount;
     private int teamCount;
     private long shortThreadCount;
     private long reservedThreadCount;
@@ -51,8 +52,13 @@ public final class CapacityLedger {
     }
 
     /** Sets the cores of a worker that has a capacity. A ledger without any is never saturated. */
-    public void setCoreCount(int workerIndex, int coreCount) {
+    void setCoreCount(int workerIndex, int coreCount) {
         coreCounts.add(workerIndex, coreCount - coreCounts.get(workerIndex));
+        maxCoreCount = coreCounts.getMaximum();
+    }
+
+    int getMaxCoreCount() {
+        return maxCoreCount;
     }
 
     boolean isSaturated() {

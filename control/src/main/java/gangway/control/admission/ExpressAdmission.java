@@ -66,7 +66,7 @@ final class ExpressAdmission {
 
     private static boolean fitsExpressLimit(AdmissionRequest request, int expressThreads) {
         ResourceVector vector = request.requireVector();
-        int keptThreads = request.team.getThreadLimit() - request.team.getLongThreadLimit();
+        int keptThreads = request.team.getKeptThreads();
         int threadLimit = request.priority == Priority.URGENT
                 ? keptThreads
                 : Math.clamp(vector.getMaxThreads(), expressThreads, keptThreads);

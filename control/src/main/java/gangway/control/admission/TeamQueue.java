@@ -17,6 +17,9 @@ final class TeamQueue {
     /** Lets the weights decide among teams without recent use. */
     private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
 
+    /** This many threads keep a core busy, although each waits for its exchanges at times. */
+    private static final int LONG_THREADS_PER_CORE = 2;
+
     private static final Comparator<AdmissionRequest> COST_ORDER = (left, right) -> left.isLong != right.isLong
             ? Boolean.compare(left.isLong, right.isLong)
             : Long.compare(left.sequence, right.sequence);
@@ -56,6 +59,9 @@ final class TeamQueue {
     /** Cache: the first of {@link #requestsByCost}. */
     private @Nullable AdmissionRequest cheapestRequest;
 
+    /** The cores of the largest worker. */
+    private int maxCoreCount;
+
     Team definition;
     long lastSequence;
     int grantCount;
@@ -81,6 +87,7 @@ final class TeamQueue {
     /** Applies new settings. {@code ledger} has the team's grants, which count for its users if the order becomes fair. */
     void setDefinition(Team newDefinition, CapacityLedger ledger) {
         definition = newDefinition;
+        maxCoreCount = ledger.getMaxCoreCount();
         ledgerVersion++;
         boolean isFair = definition.settings().queueOrder() == TeamSettings.QueueOrder.FAIR;
         if (isFair == (fairQueue != null)) {
@@ -114,9 +121,26 @@ final class TeamQueue {
         return definition.settings().threadLimit();
     }
 
-    /** Returns the most threads per worker that the team's long tickets may hold together. */
+    /** Returns the least number of threads per worker that long tickets leave to short and express ones. */
+    int getKeptThreads() {
+        return getThreadLimit() / 4;
+    }
+
+    /**
+     * Returns the most threads per worker that the team's long tickets may hold together. With the fair order, they leave up to a
+     * second quarter of the limit, as far as they can fill the cores without it. See journal/close-order.md.
+     */
     int getLongThreadLimit() {
-        return getThreadLimit() - getThreadLimit() / 4;
+        int maxThreadCount = getThreadLimit() - getKeptThreads();
+        return fairQueue == null
+                ? maxThreadCount
+                : Math.clamp(
+                        (long) LONG_THREADS_PER_CORE * maxCoreCount, maxThreadCount - getKeptThreads(), maxThreadCount);
+    }
+
+    void setMaxCoreCount(int coreCount) {
+        maxCoreCount = coreCount;
+        ledgerVersion++;
     }
 
     int getTicketCount() {

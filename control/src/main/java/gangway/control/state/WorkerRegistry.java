@@ -64,7 +64,7 @@ final class WorkerRegistry {
     private void addToLedger(Worker worker, long fence) {
         indexesByName.put(worker.getName(), worker.index());
         scheduler.getLedger().setCapacity(worker.index(), worker.identity().threadCapacity());
-        scheduler.getLedger().setCoreCount(worker.index(), worker.identity().coreCount());
+        scheduler.setCoreCount(worker.index(), worker.identity().coreCount());
         scheduler.getLedger().raiseFence(worker.index(), fence);
     }
 }
