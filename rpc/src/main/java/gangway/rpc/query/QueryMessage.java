@@ -35,6 +35,11 @@ public sealed interface QueryMessage {
             return tasks.stream().mapToLong(TaskAssignment::estimatedCpuNanos).sum();
         }
 
+        /** Returns whether a task on this worker changes a table, other than by a compaction. */
+        public boolean writesRows() {
+            return tasks.stream().anyMatch(task -> !task.replicasByShard().isEmpty() && !task.isCompaction());
+        }
+
         public StartQuery withGrantAndPeers(WorkerGrant newGrant, Map<Integer, NodeAddress> newPeerAddresses) {
             return new StartQuery(
                     newGrant,

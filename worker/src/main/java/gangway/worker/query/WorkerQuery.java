@@ -119,7 +119,12 @@ final class WorkerQuery implements QueryContext, StreamLink {
         linkDelayTracker = new DelayTracker(parallelism);
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler()
-                .openAccount(grant, start.estimatedCpuNanos(), start.workerCount(), start.sumTaskCpuNanos());
+                .openAccount(
+                        grant,
+                        start.estimatedCpuNanos(),
+                        start.workerCount(),
+                        start.sumTaskCpuNanos(),
+                        start.writesRows());
         permits = new GrantPermits(grant, start.tasks(), threads);
         ResourceOwner owner = new ResourceOwner(
                 grant.team(), grant.hasSpacePriority(), error -> fail(new FailureCause.SpaceShortage(error)));

@@ -29,6 +29,12 @@ public final class CpuScheduler {
     /** A slice that lasts this long is in a step without checkpoints. */
     private static final long STALLED_SLICE_NANOS = 100_000_000;
 
+    /**
+     * A write is short up to this multiple of a query's limit. A feed sends its next batch only after the last has committed, so its
+     * waits add up, and a long query may lend its turns for seconds. See journal/writes-during-close.md.
+     */
+    private static final int SHORT_WRITE_FACTOR = 8;
+
     final Executor lockSuccessorPool;
 
     private final int coreCount;
@@ -112,7 +118,8 @@ public final class CpuScheduler {
     }
 
     /** Opens the account of a query whose estimated CPU time is {@code estimatedCpuNanos} on its mean worker, and {@code localCpuNanos} on this one. */
-    public CpuAccount openAccount(WorkerGrant grant, long estimatedCpuNanos, int workerCount, long localCpuNanos) {
+    public CpuAccount openAccount(
+            WorkerGrant grant, long estimatedCpuNanos, int workerCount, long localCpuNanos, boolean isWrite) {
         long nowNanos = System.nanoTime();
         TeamRunQueue<ScheduledThread> team = teamsByName.computeIfAbsent(
                 grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.equals(WarmUpScript.TEAM), nowNanos));
@@ -123,7 +130,7 @@ public final class CpuScheduler {
                 localCpuNanos,
                 new QueryDeadline(
                         estimatedCpuNanos,
-                        Demand.computeMaxShortCpuNanos(workerCount) / workerCount,
+                        (isWrite ? SHORT_WRITE_FACTOR : 1) * Demand.computeMaxShortCpuNanos(workerCount) / workerCount,
                         MILLISECONDS.toNanos(grant.waitMillis()),
                         grant.cpuRank(),
                         nowNanos));

@@ -73,6 +73,11 @@ final class QueryDeadline {
         return isShort || hasInitialBudget ? 0 : rank;
     }
 
+    /** Returns whether the team has the fair order, which alone gives ranks. */
+    boolean hasFairOrder() {
+        return rank > 0;
+    }
+
     boolean isUrgent() {
         return rank == Grant.URGENT_CPU_RANK;
     }

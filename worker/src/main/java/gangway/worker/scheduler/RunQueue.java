@@ -117,7 +117,7 @@ final class RunQueue<T> {
                 next = team;
             }
         }
-        return next == null ? null : removeNextThread(next, nowNanos);
+        return next == null ? null : removeNextThread(next, /* isBorrowedTurn= */ false, nowNanos);
     }
 
     @Nullable
@@ -152,7 +152,7 @@ final class RunQueue<T> {
         }
         owner.lastTurnAtNanos = nowNanos;
         lastRegularTurnAtNanos = nowNanos;
-        return removeNextThread(borrower != null ? borrower : owner, nowNanos);
+        return removeNextThread(borrower != null ? borrower : owner, borrower != null, nowNanos);
     }
 
     private boolean isRestrictedByUrgentQuery(long nowNanos) {
@@ -160,8 +160,8 @@ final class RunQueue<T> {
                 && runnableTeams.getFirst().isRestrictedByUrgentQuery(Math.ceilDiv(coreCount, 4), nowNanos);
     }
 
-    private T removeNextThread(TeamRunQueue<T> team, long nowNanos) {
-        T thread = team.removeNextThread(nowNanos);
+    private T removeNextThread(TeamRunQueue<T> team, boolean isBorrowedTurn, long nowNanos) {
+        T thread = team.removeNextThread(isBorrowedTurn, nowNanos);
         if (team.isEmpty()) {
             runnableTeams.remove(team);
         }

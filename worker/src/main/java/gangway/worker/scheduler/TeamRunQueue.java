@@ -98,7 +98,8 @@ final class TeamRunQueue<T> {
         if (query.isShort()) {
             return isWarmUp ? NOT_URGENT : query.getSubmittedAtNanos();
         }
-        return shortTicketQueuedAtNanos;
+        // The fair order keeps threads for short tickets, so they seldom wait for its long queries.
+        return query.hasFairOrder() ? NOT_URGENT : shortTicketQueuedAtNanos;
     }
 
     /** Returns whether the next thread follows a recent urgent query in rank, and {@code threadLimit} such threads already run. */
@@ -119,9 +120,10 @@ final class TeamRunQueue<T> {
         entries.add(new Entry<>(thread, query, query.getRank(), query.getNanos()));
     }
 
-    T removeNextThread(long nowNanos) {
+    /** An overdue query gets only the team's own turns, because a borrowed one is for the query that others wait for. */
+    T removeNextThread(boolean isBorrowedTurn, long nowNanos) {
         Entry<T> next = entries.element();
-        if (shortServiceNanos >= MAX_SHORT_SERVICE_NANOS) {
+        if (shortServiceNanos >= MAX_SHORT_SERVICE_NANOS && !isBorrowedTurn) {
             shortServiceNanos = 0;
             next = entries.stream()
                     .filter(entry -> !entry.query().isShort() && entry.deadlineNanos() - nowNanos <= 0)

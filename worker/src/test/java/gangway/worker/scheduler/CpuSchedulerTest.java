@@ -21,6 +21,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class CpuSchedulerTest {
@@ -60,6 +62,16 @@ class CpuSchedulerTest {
 
         assertThat(peakCounts)
                 .allSatisfy(peakCount -> assertThat(peakCount.get()).isBetween(1, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, false, true", "40, false, false", "160, true, true", "200, true, false"})
+    void countsLargerWritesThanQueriesAsShort(long estimatedMillis, boolean isWrite, boolean isShort) {
+        long estimatedNanos = Duration.ofMillis(estimatedMillis).toNanos();
+
+        CpuAccount account = scheduler.openAccount(createGrant("feed"), estimatedNanos, 1, estimatedNanos, isWrite);
+
+        assertThat(account.deadline.isShort()).isEqualTo(isShort);
     }
 
     @Test
@@ -272,12 +284,17 @@ class CpuSchedulerTest {
     }
 
     private <T> Future<T> startThread(String team, long localCpuNanos, ThreadBody<T> body) {
-        WorkerGrant grant = new WorkerGrant(1, 1, 1, team, 48, 1, 0, 1, 0, false, 0, 0, 0);
         AtomicReference<ScheduledThread> thread = new AtomicReference<>();
         FutureTask<T> result = new FutureTask<>(() -> body.run(requireNonNull(thread.get())));
-        thread.set(scheduler.openAccount(grant, 0, 1, localCpuNanos).createThread(result));
+        thread.set(scheduler
+                .openAccount(createGrant(team), 0, 1, localCpuNanos, /* isWrite= */ false)
+                .createThread(result));
         requireNonNull(thread.get()).start();
         return result;
+    }
+
+    private static WorkerGrant createGrant(String team) {
+        return new WorkerGrant(1, 1, 1, team, 48, 1, 0, 1, 0, false, 0, 0, 0);
     }
 
     private static int readNiceValue() throws IOException {

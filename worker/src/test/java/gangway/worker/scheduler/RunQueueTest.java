@@ -156,6 +156,27 @@ class RunQueueTest {
     }
 
     @Test
+    void lendsNoTurnsToLongQueryOfFairTeam() {
+        startLongTeams(9);
+        FakeThread report = new FakeThread(createQueuedTeam(), 5, /* rank= */ 3);
+
+        assertThat(runSlices(SLICES_PER_SECOND).count(report)).isBetween(25, 60);
+    }
+
+    @Test
+    void givesOverdueQueryOnlyItsTeamsOwnTurns() {
+        FakeThread lookups = new FakeThread(createQueuedTeam(), 1);
+        FakeThread large = new FakeThread(lookups.team, 600);
+        nowNanos += 2 * QueryDeadline.MAX_DELAY_NANOS;
+        startLongTeams(9);
+
+        Multiset<FakeThread> slices = runSlices(2 * SLICES_PER_SECOND);
+
+        assertThat(slices.count(large)).isBetween(25, 110);
+        assertThat(slices.count(lookups)).isGreaterThan(600);
+    }
+
+    @Test
     void runsOverdueQueryOfTeamThatNeverRunsOutOfShortOnes() {
         FakeThread lookups = new FakeThread(createTeam(1), 1);
         FakeThread large = new FakeThread(lookups.team, 600);
