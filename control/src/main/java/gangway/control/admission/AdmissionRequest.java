@@ -83,9 +83,6 @@ public final class AdmissionRequest {
     /** For forecasts: the {@link TeamPace#getClockMillis} of the latest grant. */
     long grantedAtClockMillis;
 
-    /** The key of the request among the short ones of its user. */
-    long sortedWorkNanos;
-
     boolean isLong;
     boolean isSized;
     boolean usesFloor;

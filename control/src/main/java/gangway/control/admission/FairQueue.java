@@ -104,9 +104,9 @@ public final class FairQueue {
     /** Follows a change of a queued request's demand. */
     void updateShortRequests(AdmissionRequest request) {
         UserQueue queue = getQueue(request);
-        removeShortRequest(queue, request);
-        request.sortedWorkNanos = request.workNanos;
-        if (request.demand != null && !request.isLong && queue.shortRequests.add(request)) {
+        if (request.demand == null || request.isLong) {
+            removeShortRequest(queue, request);
+        } else if (queue.shortRequests.add(request)) {
             shortCandidates = null;
             if (queue.shortRequests.size() == 1) {
                 queuesWithShortRequests.add(queue);

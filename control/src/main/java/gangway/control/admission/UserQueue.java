@@ -17,9 +17,7 @@ final class UserQueue {
     final NavigableSet<AdmissionRequest> requests = new TreeSet<>(AdmissionRequest.SEQUENCE_ORDER);
 
     /** The short ones among the {@link #requests} that have a demand. */
-    final NavigableSet<AdmissionRequest> shortRequests = new TreeSet<>(
-            Comparator.<AdmissionRequest>comparingLong(request -> request.sortedWorkNanos)
-                    .thenComparing(AdmissionRequest.SEQUENCE_ORDER));
+    final NavigableSet<AdmissionRequest> shortRequests = new TreeSet<>(AdmissionRequest.SEQUENCE_ORDER);
 
     /** The threads that the grants hold on all workers. */
     long threadCount;

@@ -124,7 +124,7 @@ public final class CpuScheduler {
         TeamRunQueue<ScheduledThread> team = teamsByName.computeIfAbsent(
                 grant.team(), name -> new TeamRunQueue<>(/* isWarmUp= */ name.equals(WarmUpScript.TEAM), nowNanos));
         team.updateStatus(grant.teamWeight(), MILLISECONDS.toNanos(grant.shortQueueAgeMillis()), nowNanos);
-        CpuAccount account = new CpuAccount(
+        return new CpuAccount(
                 this,
                 team,
                 localCpuNanos,
@@ -134,8 +134,6 @@ public final class CpuScheduler {
                         MILLISECONDS.toNanos(grant.waitMillis()),
                         grant.cpuRank(),
                         nowNanos));
-        account.deadline.isWrite = isWrite;
-        return account;
     }
 
     /**

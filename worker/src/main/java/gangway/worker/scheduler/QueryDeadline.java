@@ -32,7 +32,6 @@ final class QueryDeadline {
     private final long startedAtNanos;
     private final long waitNanos;
     private final int rank;
-    boolean isWrite;
     private boolean isShort;
     private long serviceNanos;
     private long budgetNanos;

@@ -1,6 +1,5 @@
 package gangway.worker.scheduler;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +24,6 @@ final class RunQueue<T> {
 
     /** A light team may use its fraction this far in advance. */
     private static final long LIGHT_BURST_NANOS = 500_000_000;
-
-    /**
-     * With more runnable teams, a light team's long query precedes no short one. When a close begins, all of its teams are light, and
-     * their bursts would delay every short query. See journal/close-order.md.
-     */
-    private static final int MAX_FEW_TEAM_COUNT = 8;
 
     /** After this long without a regular turn, all cores are taken to be in steps without checkpoints. */
     private static final long STALLED_TURN_NANOS = 100_000_000;
@@ -116,13 +109,9 @@ final class RunQueue<T> {
         if (isRestrictedByUrgentQuery(nowNanos)) {
             return null;
         }
-        // Virtual time stands still during a stall, so every team that runs would soon be too far ahead.
-        boolean isStalled = !hasAvailableCore && nowNanos - lastRegularTurnAtNanos > STALLED_TURN_NANOS;
-        boolean requiresShortQuery = !isStalled && isShortQueryAmongManyTeams();
         TeamRunQueue<T> next = null;
         for (TeamRunQueue<T> team : runnableTeams) {
-            if ((!requiresShortQuery || team.isNextThreadShort())
-                    && isLight(team, isStalled, nowNanos)
+            if (isLight(team, hasAvailableCore, nowNanos)
                     && team.runningCount < threadLimit
                     && (next == null || team.paidAtNanos < next.paidAtNanos)) {
                 next = team;
@@ -166,11 +155,6 @@ final class RunQueue<T> {
         return removeNextThread(borrower != null ? borrower : owner, borrower != null, nowNanos);
     }
 
-    private boolean isShortQueryAmongManyTeams() {
-        return runnableTeams.size() > MAX_FEW_TEAM_COUNT
-                && Iterables.any(runnableTeams, team -> !team.isWarmUp && team.isNextThreadShort());
-    }
-
     private boolean isRestrictedByUrgentQuery(long nowNanos) {
         return runnableTeams.size() == 1
                 && runnableTeams.getFirst().isRestrictedByUrgentQuery(Math.ceilDiv(coreCount, 4), nowNanos);
@@ -185,9 +169,11 @@ final class RunQueue<T> {
     }
 
     /** A quantum that is far larger than the burst would hold its memory for long, so it waits for a regular turn. */
-    private boolean isLight(TeamRunQueue<T> team, boolean isStalled, long nowNanos) {
+    private boolean isLight(TeamRunQueue<T> team, boolean hasAvailableCore, long nowNanos) {
         double burstCpuNanos = (double) LIGHT_BURST_NANOS * coreCount / runnableTeams.size();
         double leadNanos = (team.virtualNanos - leadingVirtualNanos) * team.getWeight();
+        // Virtual time stands still during a stall, so every team that runs would soon be too far ahead.
+        boolean isStalled = !hasAvailableCore && nowNanos - lastRegularTurnAtNanos > STALLED_TURN_NANOS;
         return team.paidAtNanos - nowNanos < LIGHT_BURST_NANOS
                 && (leadNanos <= LIGHT_FRACTION * burstCpuNanos || isStalled)
                 && !team.isWarmUp

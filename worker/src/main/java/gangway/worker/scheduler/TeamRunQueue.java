@@ -96,7 +96,7 @@ final class TeamRunQueue<T> {
     long getUrgentSinceNanos() {
         QueryDeadline query = getNextQuery();
         if (query.isShort()) {
-            return isWarmUp ? NOT_URGENT : query.getSubmittedAtNanos() - (query.isWrite ? 3_000_000_000L : 0);
+            return isWarmUp ? NOT_URGENT : query.getSubmittedAtNanos();
         }
         // The fair order keeps threads for short tickets, so they seldom wait for its long queries.
         return query.hasFairOrder() ? NOT_URGENT : shortTicketQueuedAtNanos;
