@@ -156,6 +156,27 @@ The slowest single runs took 4.1 to 7.0 times the idle time with the new plan, a
 hides the backlog from the planner. The rest is the flood's collection pauses, and its competition for cores and memory. An urgent query now restricts the flood to a quarter of the cores for up to 250 ms, while no other team is busy. The twenty-fifth
 and the new drivers gained nothing by themselves and were not kept, so the restriction as built is not exactly the last row, and was not timed on the quiet machine.
 
+## Third round: shorter waits under `fair`
+
+The slowest narrow queries were mostly those of the largest team, which sends a fifth of all queries. Its short tickets had 12 threads on each worker, and each held its threads for over 100 ms, so they queued. Three things delayed them on the workers. Loans went
+to the long queries of teams with a queued short ticket, although under `fair` those block none. Overdue long queries took a quarter of the turns that their team had borrowed. And in the first second every team is light, also with a long query.
+
+Three clusters ran on a quiet 32-core machine with seed 77431 and the default of 320 threads. The rows were switched while running, in reverse order on the second cluster. Every answer was right. The last two columns are means over the
+queries of at most 7 ms of CPU time between their p98 and p99.5.
+
+| Option | Time (s) | p99 (s) | Narrow p99 (% of the time) | Queued (ms) | After the grant (ms) |
+|---|---|---|---|---|---|
+| `fair`, before | 7.8 / 7.1 / 6.7 | 4.98 / 4.57 / 4.55 | 10.3 / 11.1 / 12.4 | 630 to 650 | 120 to 190 |
+| Without those three delays | 7.8 / 6.8 / 6.9 | 5.06 / 4.44 / 4.53 | 8.1 / 8.7 / 7.9 | 480 to 530 | 50 to 80 |
+| That, and half of the limit for short tickets | 7.4 / 6.7 / 7.0 | 4.95 / 4.40 / 4.54 | 6.3 / 6.9 / 7.9 | 340 to 370 | 100 to 160 |
+| Without the delays, and short tickets start by size | 7.0 / 7.1 / 6.9 | 4.76 / 4.40 / 4.47 | 12.7 / 12.1 / 11.3 | 630 to 720 | 60 to 70 |
+| FIFO, without the second and third delay | 7.2 / 7.2 / 7.0 | 4.55 / 4.49 / 4.35 | 32 / 30 / 31 | 2,100 to 2,300 | 20 to 40 |
+
+The three delays were removed together, so their own gains are unknown. More threads for short tickets had gained nothing in the second round, because the workers then delayed them instead.
+
+The first two delays are removed. **The third stays:** without its light turns, a lender got no CPU time at all for up to 3 s, where it now keeps a quarter of its share. `RunQueueTest` caught that. Commit c5865ced has that rule and the order by size, and 4d79965a removes them.
+Long tickets keep two threads for each core, up to the earlier three quarters, because 24 threads would leave cores of a larger worker idle. That changes nothing on workers with 8 cores.
+
 ## A full-width query under a longer flood
 
 These are the longest waits in seconds in the simulator's traces, with a flood of 600, 1,200 and 2,400 s. A starved query's would double each time.
@@ -169,4 +190,5 @@ These are the longest waits in seconds in the simulator's traces, with a flood o
 ## Wrong guesses
 
 - **Loans to the queries that block a queue are free.** Their second and third seconds gained narrow queries nothing at 256 threads, and cost the median team over a second.
+- **Shortest first among short tickets helps narrow queries.** It raised their p99 by half, probably because the largest narrow estimates then wait for all smaller ones.
 - **A colleague's report is short of threads or of CPU**, or waits in the exchanges' queues. It was short of tasks.

@@ -65,6 +65,20 @@ queries, the pace counts in full. On the 32-core machine:
 **The goal of 80% is still missed**, and warm closes gained nothing; their reads may have lost some points against the first table, which had another seed. Their long waits are forecast too short, by a median of 0.5 to 0.7, and their waits of 1 to 2 s too long. A persistence of 2 instead of 0.5 would have given the notices
 57 to 95%, but lengthens the forecasts that are already too long. What decides is probably whether a team gets loans, which the model lacks.
 
+## Third round: the shipped defaults
+
+With 320 threads, three clusters on the 32-core machine (seed 77431) logged each notice with the inputs of its forecast. Cells are the percentages within a factor of 2, for the 150 to 1,500 tickets that waited above 2 s.
+
+| Formula | First close | Second | A later one |
+|---|---|---|---|
+| **The current one** | 63 / 63 / 76 | 86 / 87 / 94 | 99 / 100 / 92 |
+| 1.5 times that | 50 / 58 / 70 | 88 / 77 / 67 | 94 / 24 / 65 |
+| The current one plus at most 0.7 s | 66 / 62 / 82 | 98 / 87 / 87 | 98 / 81 / 100 |
+| The model without the pace | 53 / 66 / 70 | 86 / 81 / 95 | 99 / 100 / 92 |
+| Its geometric mean with equal shares of all busy teams | 38 / 31 / 45 | 47 / 44 / 14 | 42 / 0 / 21 |
+
+**Warm closes meet the goal, and a first close misses it.** No formula was better throughout, so the current one stays. Shorter waits are forecast too long: of those between 1 and 2 s, 34 to 78% are within the factor, and of those between 0.3 and 1 s, 25 to 37%.
+
 ## Wrong guesses
 
 - **An interval without a grant at its end has no information.** Dropping it lost the lookups that had ended inside it, and run times were forecast 50 times too long.

@@ -49,3 +49,48 @@ On 8 cores with the default weight, acc8c9c2 still misses the schedule, at 35.0 
 
 - **The writers wait for admission.** They did, for up to 6 s, in the first 20 s. They stayed behind after those waits had ended.
 - **Faster encoding helps.** It saves a third of a bulk load, but a write of 250 rows per shard is all fixed costs.
+
+## Second round: a feed of upserts
+
+Four connections of `bin/feed` offered 50,000 upserts per second beside the full close, in transactions of 5,000. They were visible after 5 s at p99, and the goal is 2 s.
+
+The client timed each batch and commit, the managers each ticket, and the workers each wait for a core. These are sums over a feed of 15 s, in three clusters on a quiet 32-core machine with seed 77431.
+
+| Where the slow transactions waited | Seconds |
+|---|---|
+| Sending their statements, in 20 round trips each | 1.8 / 3.0 / 3.0 |
+| Admission | 0.0 / 0.0 / 0.1 |
+| Their commits, which include the write | 21.9 / 16.4 / 19.4 |
+| Of that, a writer's wait for a core while it was short | 3.1 / 2.5 / 2.5 |
+| And **after it had become long** | 14.6 / 13.0 / 12.4 |
+
+A write took about 50 ms on two workers, and was short for the first 22 ms on each. After that it was the long query of a team without short ones, so it lent its turns for up to 3 s. The next transaction of its connection could not start, so the waits added up.
+
+The rows below were switched while the cluster ran, in reverse order on the second cluster. All totals were exact, and each row includes the previous one.
+
+| Option | Visible after, at p99 (s) | At the median (s) | The close (s) |
+|---|---|---|---|
+| Before | 5.7 / 4.7 / 4.6 | 2.2 / 1.4 / 1.7 | 9.2 / 7.9 / 8.3 |
+| **A write is short up to eight times a query's limit** | 1.3 / 1.4 / 1.4 | 0.63 / 0.59 / 0.62 | 8.3 / 7.5 / 8.8 |
+| **Cheaper lookups, and an estimate that spreads them over all workers** | 1.4 / 1.5 / 1.7 | 0.62 / 0.59 / 0.60 | 8.5 / 8.3 / 8.1 |
+| Writes borrow first, and two [rules for short queries](close-order.md#third-round-shorter-waits-under-fair) | 0.9 / 0.9 / 1.0 | 0.61 / 0.60 / 0.60 | 8.4 / 7.9 / 8.2 |
+
+A transaction's first row waits 0.4 s for its last, which is part of these times. The first change takes nothing from another team beyond the existing limits of loans. Letting writes borrow first would give all loans to one team's flood of small
+writes, and the goal does not need it. Commit c5865ced has it, and 4d79965a removes it.
+
+### The cost of one write
+
+| Change | Its own gain |
+|---|---|
+| A scan with at most 16 selected rows probes the deletions, and does not visit them all | None beyond the noise: 60 and 56 ms for 5,000 upserts, against 57 and 61. It was an eighth of the writer's samples. |
+| And `RowLocator` searches a segment only for the writes in its range | 50 and 52 ms, on 8 busy cores |
+| Those two, and the estimate, on the quiet machine | With autocommit: 10,500 / 11,800 / 11,900 rows/s against 9,100 / 9,500 / 9,400. The estimate was not timed alone. |
+| C2 compiles the coordinator's digests and row conversion | 9.4 to 10 µs for an upsert against 14.7 to 15.7, on 8 busy cores. All rows above have it. |
+
+**Autocommit still misses 30,000 rows/s,** which needs a write of 256 rows in 8.5 ms. It takes 22 ms, with two commits of the managers and a sync on each replica. Of the writers' time, a third went to finding the previous write's deletions in compacted
+segments, which have no index by row id.
+
+### Wrong guesses
+
+- **The feed needs more than its share.** It uses about half a core, which is roughly the share of one of 61 teams. It lost its turns by lending them.
+- **The coordinator's round trips are the wait.** They looked so on 8 overloaded cores, and were a seventh of it on the quiet machine.
