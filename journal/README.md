@@ -35,6 +35,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Lose less time to a lost host](machine-loss.md)
 - [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
+- [Find a host whose link has a low rate](slow-links.md)
+- [Replace BBR between nodes, and probe connections to a restarted worker](congestion-control.md)
 - [Choose replicas shortly before admission](replica-choice.md)
 - [Place replicas in three racks, and pace their repair](racks.md)
 - [Upgrade a running cluster, with a way back](cluster-versions.md)
@@ -129,6 +131,8 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Show the cluster during month-end close without slowing it](console.md)
 - [Serve HTTP with Jetty](http-server.md)
 - [A durable query history](query-history.md)
+- [Each team's share of the query history](query-history-limit.md)
+- [The query history in backups](query-history-backup.md)
 - [Roles, read-only users and sign-on](roles-and-sign-on.md)
 
 ## Processes and scale
