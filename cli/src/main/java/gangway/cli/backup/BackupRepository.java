@@ -203,7 +203,19 @@ record BackupRepository(BackupStore store) {
         Set<SegmentIdentity> savedIdentities = listSavedIdentities();
         Set<SegmentIdentity> usedIdentities = new HashSet<>();
         for (int completeCount = 0; completeCount < keptCount && !versions.isEmpty(); ) {
-            Version kept = readVersion(versions.pollLastEntry(), savedIdentities);
+            Map.Entry<Integer, StoredObject> version = versions.pollLastEntry();
+            Version kept;
+            try {
+                kept = readVersion(version, savedIdentities);
+            } catch (SqlException exception) {
+                throw new IOException(
+                        "no version was deleted, because the segments that version %s needs are unknown: %s; delete its object \"%s\" to give it up"
+                                .formatted(
+                                        version.getKey(),
+                                        exception.getMessage(),
+                                        version.getValue().key()),
+                        exception);
+            }
             usedIdentities.addAll(listIdentities(kept.manifest()));
             completeCount += kept.isComplete() ? 1 : 0;
         }

@@ -364,6 +364,17 @@ class BackupVersionsTest {
     }
 
     @Test
+    void namesTheUnreadableVersionThatPreventsPruning() throws Exception {
+        for (int count = 0; count < 2; count++) {
+            runCommand("backup", Destination.LOCATION).requireSuccess();
+        }
+        server.writeObject(prefix + "manifest.2", new byte[3]);
+
+        assertThat(runCommand("backup", Destination.LOCATION, "--keep=2").output())
+                .contains("Saved version 3", "no version was deleted", "version 2 needs", "\"manifest.2\"");
+    }
+
+    @Test
     void copiesAnObjectAgainThatTheStoreCannotRead() {
         runCommand("backup", Destination.LOCATION).requireSuccess();
         String key = server.listObjects(prefix + "segments/").getFirst().key();
