@@ -12,6 +12,8 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.template.Bindings;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.analysis.RowLogic;
@@ -80,6 +82,15 @@ public final class PreparedQuery {
     /** Returns the past versions of tables that the statement reads. Every {@code DataLayout} for it must have them. */
     public List<PastTable> getPastTables() {
         return statement.getPastTables();
+    }
+
+    /** Returns whether the statement reads past versions of the table {@code tableId}, and not its present rows. */
+    public boolean readsOnlyPastOf(long tableId) {
+        return getPastTables().stream().anyMatch(past -> past.tableId() == tableId)
+                && QueryNodes.listNodes(analysis.tree()).stream()
+                        .noneMatch(node -> node instanceof QueryNode.Scan scan
+                                && scan.table() instanceof TableDefinition table
+                                && table.id() == tableId);
     }
 
     /** Returns null for a query. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.TestCluster;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,27 @@ class HistoryInteractionTest extends ClientTestBase {
 
         client.assertError("25006", "ALTER TABLE cranes SET (shards = 5)");
         client.assertError("25006", "ALTER TABLE cranes SET (history_retention = '1 day')");
+    }
+
+    @Test
+    void readsThePastOfAMaterializedViewThatNowHasNoData() throws Exception {
+        client.execute(
+                "CREATE MATERIALIZED VIEW tonnage AS SELECT 7 AS n",
+                "CREATE VIEW tonnage_view AS TABLE tonnage",
+                "CREATE FUNCTION count_tonnage() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM tonnage'",
+                "CREATE SNAPSHOT weighed FOR TABLE tonnage",
+                "REFRESH MATERIALIZED VIEW tonnage WITH NO DATA");
+
+        client.assertRows("SELECT n FROM tonnage FOR SNAPSHOT weighed", "7");
+        client.assertRows("SELECT n FROM tonnage_view FOR SNAPSHOT weighed", "7");
+        for (String presentRead : List.of(
+                "(SELECT count(*) FROM tonnage)",
+                "(SELECT count(*) FROM tonnage_view)",
+                "count_tonnage()",
+                "(WITH shared AS MATERIALIZED (TABLE tonnage) SELECT count(*) FROM shared a, shared b)",
+                "(WITH RECURSIVE r AS (SELECT 1 AS k UNION SELECT n FROM r, tonnage) SELECT count(*) FROM r)")) {
+            client.assertError("55000", "SELECT n, %s FROM tonnage FOR SNAPSHOT weighed".formatted(presentRead));
+        }
     }
 
     @Test

@@ -85,7 +85,7 @@ public record AnalyzedQuery(
                 view.requireWritable(target.table());
             }
         }
-        view.requirePopulated(prepared.getReadRelations());
+        view.requirePopulated(prepared.getReadRelations(), prepared::readsOnlyPastOf);
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
         }

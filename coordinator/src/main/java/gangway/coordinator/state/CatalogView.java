@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -209,12 +210,18 @@ public final class CatalogView implements RelationResolver {
         }
     }
 
-    /** Throws 55000 if one of {@code relations} is, or reads, a materialized view that has not been populated. */
-    public void requirePopulated(List<Relation> relations) {
+    /**
+     * Throws 55000 if one of {@code relations} is, or reads, a materialized view that has not been populated.
+     *
+     * @param isOnlyReadInPast accepts the ids to skip, because the lookup of a past version checks its own state
+     */
+    public void requirePopulated(List<Relation> relations, LongPredicate isOnlyReadInPast) {
         for (Relation relation :
                 Iterables.any(relations, ViewDefinition.class::isInstance) ? expandViews(relations) : relations) {
             ViewDefinition query = catalog.findMaterializedQuery(relation);
-            if (query != null && query.materialization() == ViewDefinition.Materialization.UNPOPULATED) {
+            if (query != null
+                    && query.materialization() == ViewDefinition.Materialization.UNPOPULATED
+                    && !isOnlyReadInPast.test(query.id())) {
                 throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "materialized view \"%s\" has not been populated"
