@@ -8,7 +8,8 @@ import jdk.incubator.vector.VectorOperators;
 
 /**
  * Compares the first bytes of many strings, and leaves the undecided rows to the caller. The loops have no branch for rare
- * cases: the first such case would discard the compiled code, without which vector operations are very slow.
+ * cases: the first such case would discard the compiled code, without which vector operations are very slow. Each has its own
+ * vector comparison, because the JIT compiler might not inline a shared method.
  */
 public final class ComparisonLoops {
     /** A row is decided only if its array has this many bytes from the row's start. */
@@ -37,7 +38,13 @@ public final class ComparisonLoops {
             int leftStart = Math.min(leftOffsets[leftRows[index]], left.length - PREFIX_BYTES);
             int rightStart = Math.min(rightOffsets[rightRow], right.length - PREFIX_BYTES);
             int length = leftOffsets[leftRows[index] + 1] - leftOffsets[leftRows[index]];
-            long differences = findDifferences(left, leftStart, right, rightStart);
+            long differences = 0;
+            for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
+                differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
+                                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
+                                .toLong()
+                        << part;
+            }
             int rangeDifference = (length ^ (rightOffsets[rightRow + 1] - rightStart))
                     | (leftStart ^ leftOffsets[leftRows[index]])
                     | (rightStart ^ rightOffsets[rightRow]);
@@ -57,7 +64,13 @@ public final class ComparisonLoops {
         for (int index = 0; index < bound; index++) {
             int start = Math.min(offsets[rows[index]], bytes.length - PREFIX_BYTES);
             int length = Math.min(offsets[rows[index] + 1] - start, limit.length);
-            long differences = Long.MIN_VALUE | findDifferences(bytes, start, padded, 0);
+            long differences = Long.MIN_VALUE;
+            for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
+                differences |= ByteVector.fromArray(BYTES, bytes, start + part)
+                                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, padded, part))
+                                .toLong()
+                        << part;
+            }
             int mismatch = Long.numberOfTrailingZeros(differences);
             int decidedMask = ((mismatch - length) & (offsets[rows[index]] - start - 1)) >> 31;
             orders[index] = ((bytes[start + mismatch] & 0xFFL) - (padded[mismatch] & 0xFF)) & decidedMask;
@@ -81,8 +94,14 @@ public final class ComparisonLoops {
             int leftStart = Math.min(leftOffset, left.length - PREFIX_BYTES);
             int rightStart = Math.min(rightOffset, right.length - PREFIX_BYTES);
             int length = Math.min((int) leftRanges[position], (int) rightRanges[position]);
-            int mismatch =
-                    Long.numberOfTrailingZeros(findDifferences(left, leftStart, right, rightStart) | Long.MIN_VALUE);
+            long differences = Long.MIN_VALUE;
+            for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
+                differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
+                                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
+                                .toLong()
+                        << part;
+            }
+            int mismatch = Long.numberOfTrailingZeros(differences);
             int byteMask = (mismatch - length) >> 31;
             int byteOrder = (left[leftStart + mismatch] & 0xFF) - (right[rightStart + mismatch] & 0xFF);
             int order =
@@ -93,18 +112,6 @@ public final class ComparisonLoops {
             keptCount += (undecided | (-sign * order)) >>> 31;
         }
         return keptCount + count - bound;
-    }
-
-    /** Returns a bit for each of the {@link #PREFIX_BYTES} bytes from the two offsets, which is set if they differ. */
-    private static long findDifferences(byte[] left, int leftStart, byte[] right, int rightStart) {
-        long differences = 0;
-        for (int part = 0; part < PREFIX_BYTES; part += BYTES.length()) {
-            differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
-                            .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
-                            .toLong()
-                    << part;
-        }
-        return differences;
     }
 
     /** Returns {@code count}, or 0 if the array or the processor's vectors are too short. */

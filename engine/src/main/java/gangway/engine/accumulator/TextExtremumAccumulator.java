@@ -75,18 +75,25 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
 
     /** Lists in {@link #changingRows} the rows that may beat their group's string from before this batch, and returns their count. */
     private int selectChangingRows(int[] groups, TextRows text, boolean @Nullable [] nulls, int rowCount) {
-        tiedRows = Buffers.ensureCapacity(tiedRows, rowCount);
         long[] states = images.getValues();
+        long[] candidates = rowImages;
+        int[] rows = changingRows;
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int valueMask = nulls == null ? -1 : (int) Selections.getValueMask(nulls[rowIndex]);
+            rows[selectedCount] = rowIndex;
+            selectedCount += (toState(candidates[rowIndex]) >= states[groups[rowIndex]] ? 1 : 0) & valueMask;
+        }
+        tiedRows = Buffers.ensureCapacity(tiedRows, selectedCount);
         int count = 0;
         int tiedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long image = toState(rowImages[rowIndex]);
-            long state = states[groups[rowIndex]];
-            int valueMask = nulls == null ? -1 : (int) Selections.getValueMask(nulls[rowIndex]);
-            changingRows[count] = rowIndex;
-            count += (image > state ? 1 : 0) & valueMask;
+        for (int index = 0; index < selectedCount; index++) {
+            int rowIndex = rows[index];
+            int tie = toState(candidates[rowIndex]) == states[groups[rowIndex]] ? 1 : 0;
+            rows[count] = rowIndex;
+            count += 1 - tie;
             tiedRows[tiedCount] = rowIndex;
-            tiedCount += (image == state ? 1 : 0) & (KeyImages.hasMoreText(rowImages[rowIndex]) ? 1 : 0) & valueMask;
+            tiedCount += tie & (KeyImages.hasMoreText(candidates[rowIndex]) ? 1 : 0);
         }
         tiedCount = compareTiedRows(groups, text, tiedCount);
         System.arraycopy(tiedRows, 0, changingRows, count, tiedCount);
