@@ -2,7 +2,8 @@
 
 ## Problem and evidence
 
-On 24 pinned one-core workers, a first close directly after the load takes twice as long as the third. The target is 1.3 times. **No option below reaches it, and none was adopted.**
+On 24 pinned one-core workers, a first close directly after the load takes twice as long as the third. The target is 1.3 times. **No option below reaches it, and none was adopted.** [Compiling in idle time](idle-time-compilation.md) later brought it to 1.6.
+That entry also shows that these 24 workers skipped the warm-up.
 
 Unless stated otherwise, figures are one worker's CPU seconds from `/proc/PID/task`, at 6b1f2f04 without a warm-up. The cluster had 6 pinned workers and ran the full close at scale 0.3 with 1,000
 clients, which gives a worker about the data that it has among 24 at scale 1. The machine was heavily loaded, so the workers of one cluster had different options.

@@ -111,3 +111,11 @@ that were wrongly judged unreachable.
 - `StageDraft.divideWork` weighs a shard by all of its rows. A lookup of a spread key, or a filter that prunes blocks, is therefore weighed wrongly.
 - On 40 workers and more, a medium table's shards have no common replica, so its queries cannot combine tasks. They are a third of the tasks on 400 workers.
 - The longest tasks that are not scans are the top-N of `audit_export` and the global `ntile` of `revenue_concentration`, with an estimated 0.5 and 0.2 s at scale 25.
+
+## The scheduler's own time on 400 workers
+
+Coordinators used 145 to 168 CPU seconds in a close on 400 workers, against 108 to 118 in 0.5.0. A queued read is now planned twice, and each plan on a busy cluster tried [consolidation](consolidated-plans.md), which
+searched all shards for each worker. That was 74% of the scheduler's time, and `selectLeastLoaded` another 10%.
+
+With one pass over the replicas and an unboxed sort (9436754d), `ScaleOutTest`'s queries at scale 4 take 0.37 CPU seconds instead of 1.77, under a coordinator's JVM options and with the test's catalog. For a whole close and two plans of each
+query, that is an estimated 8 s or more of those 40 to 50. It has not run on a large cluster.

@@ -8,6 +8,7 @@ import gangway.node.PlannedStop;
 import gangway.node.options.ByteSizeConverter;
 import gangway.node.options.StartupException;
 import gangway.worker.heap.OldGenerationLimiter;
+import gangway.worker.scheduler.CompilerDeferral;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,7 @@ public final class WorkerMain extends NodeCommand {
         // The JDK reads this property when the first virtual thread is created.
         System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
         OldGenerationLimiter.install();
+        CompilerDeferral.startIfEnabled();
         WorkerNode node = WorkerNode.start(config, options, CpuScheduler.start(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);

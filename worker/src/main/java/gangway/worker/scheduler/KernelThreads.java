@@ -9,15 +9,41 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
 
-/** Linux system calls for the calling platform thread, or for the carrier of the calling virtual thread. */
+/** Linux system calls. Those without a thread id concern the calling platform thread, or the carrier of the calling virtual thread. */
 public final class KernelThreads {
     private static final int CLOCK_PROCESS_CPUTIME_ID = 2;
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
     private static final MethodHandle CLOCK_GETTIME =
             linkFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
     private static final MethodHandle NICE = linkFunction("nice", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final int PRIO_PROCESS = 0;
+    private static final MethodHandle SETPRIORITY =
+            linkFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final int SCHED_IDLE = 5;
+    private static final MethodHandle SCHED_SETSCHEDULER =
+            linkFunction("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
     private KernelThreads() {}
+
+    /** Returns false if the kernel refuses. */
+    static boolean trySetNiceValue(int threadId, int niceValue) {
+        try {
+            return (int) SETPRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue) == 0;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call setpriority", failure);
+        }
+    }
+
+    /** Gives the thread a fifth of the weight of the highest nice value, for good. Returns false if the kernel refuses. */
+    static boolean trySetIdlePolicy(int threadId) {
+        int[] staticPriority = {0};
+        try {
+            return (int) SCHED_SETSCHEDULER.invokeExact(threadId, SCHED_IDLE, MemorySegment.ofArray(staticPriority))
+                    == 0;
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call sched_setscheduler", failure);
+        }
+    }
 
     /** Lowers the thread's priority for good. On Linux, the JVM ignores {@link Thread#setPriority}. */
     static void increaseNiceValue(int increment) {
