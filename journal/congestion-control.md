@@ -28,6 +28,9 @@ In 46 further closes after faults with Reno, one took over 9.5 s: 12.6 s, when t
 A socket whose congestion control is BBR gets Reno. Any other choice stays, so most hosts see no change. CUBIC is as good here, but only a privileged process may choose it on a host whose default is BBR.
 The [send window](send-window.md) limits what is in flight anyway. Reno is slower than BBR on a long path with random loss, which no cluster should span. With 5% loss on one host's link, the p99 was 0.97 to 1.22 times that without.
 
+On loopback, four workers ran the full close at scale 0.1 in turns with either. The last three closes took 45, 44 and 41 s of user time with Reno, and 45, 44 and 43 s with BBR. Their elapsed times, on shared cores, were
+10.2, 13.8 and 8.9 s against 10.5, 11.0 and 8.5 s. No quiet machine timed that.
+
 ## Stale connections
 
 A host that loses power closes nothing. After its restart, a peer's first message on the old connection gets a reset and is lost. If that message was the stream's only one, the producer has finished, and the consumer
