@@ -146,3 +146,56 @@ The bound for small queries omitted two conditions: no `pg_sleep`, and no need f
 | `ProcessCluster`, `ManagerProcesses` | They use the launcher's JVM options. | Yes. |
 | The `execution` package | New cases only. | Yes. |
 | `LargeCatalogBenchmark` | Its coordinators share chunks, and failover excludes the old process's exit. | It is a benchmark, and its figures are not comparable with 0.3.0's. |
+
+## Release 0.6.0
+
+A model that had written none of the product listed what the documents now promise. The five promises of the requirements, and P6 and P7, keep the checks in the
+first table. This one has what 0.6.0 adds. *New* marks a check that the audit added.
+
+| Promise | Under load and random faults | Fixed scenarios | Gap |
+|---|---|---|---|
+| An upsert or a batch takes effect once, and whole | `WriteCheck`: keyed batches, sent twice, and counters | `BatchTest`, `EnforcedKeyTest` | |
+| No key is stored twice, and no sequence value is given twice | `ClaimClients`, through two coordinators at once | `EnforcedKeyTest` | A confirmed claim is not read back; only batches and counters are. |
+| A feed's totals are exact while a machine is lost | New: `snapshot-close` | | `bin/feed` does not reconnect, so its own coordinator stays up. |
+| A named snapshot is one moment, and never changes | `SnapshotClient`; new: every answer of `snapshot-close` | `NamedSnapshotTest` | |
+| A past read shows what was committed at its time, always the same | New: `PostingCheck` | `RandomHistoryTest`, `ClockStepTest` | All nodes of the harness have one clock. |
+| History is kept for its retention, unless a disk is nearly full | New: 72000 needs a full disk or a 53100 at that time | `TimeTravelTest` | The reads go back 30 s. |
+| `RESTORE TABLE`, `UNDROP`, `VACUUM` and `PURGE` | New: each step is read back on another connection | `HistoryInteractionTest`, `TextErasureTest` | The files are searched for erased values only without faults. |
+| A cached answer is never stale, also after an append | Every hit runs again and is compared. New: `PostingCheck` on real hits, with `--cached-results` | `ResultCacheFailureTest` | |
+| A transaction reads its own write, and nobody gets that from the cache | New: `OWN_POSTING`, and the upper bound of `PostingCheck` | `ResultCacheTest` | |
+| A revocation applies at once, also to cached plans and results | New: `PrivilegeClient` | `AccessLifetimeTest`, `RoleTest` | Roles, `NOLOGIN` and sign-on meet no random faults. |
+| A refresh replaces all rows of a materialized view in one commit | New: `PostingCheck` | `StoredQueryTest` | |
+| A layout change loses no write, and fails an open one only after 3 s | `layout`: all checks, and `OutcomeCheck` for the 3 s | `LayoutFailureTest`, the simulator's negative seeds | With `--isolated`, history fills the disks of 256 MB within minutes, and later changes get 53100. |
+| Spread keys change no answer | `HotKeyClient`; new: every answer of `snapshot-close` | `HotKeyTest` | |
+| A rack's loss loses no confirmed write, and fails no statement | `racks` for the writes, `rack-peak` for the statements; new: `combined` | `RackTest`, the simulator | `racks` accepts retryable errors during a fault. |
+| An upgrade keeps tickets and writes, and can be rolled back | `upgrade`; new: `combined`, with a rack's loss between two releases | `RollingUpgradeTest`, which also allows no failed statement | The next release is synthetic. |
+| Managers change without losing a ticket or a commit | `managers` | `ManagerChangeTest`, `RaftSimulationTest` | |
+| The fair order keeps each user's order and priorities | `TicketCheck` | `FairOrderCheck`, the simulator | Its wait bound is checked only on traces. |
+| A backup or an export is one version; a load commits once | `object-storage` | `BackupVersionsTest`, `ObjectCopyTest` | No partitions, because isolated nodes cannot reach the store. |
+| The query history has each ticket once | At the end of every run | `QueryHistoryFailureTest` | Only HTTP tickets are required to be present. |
+| Expected times are a forecast | | `ExpectedTimesTest` | They promise no bound. |
+| The close runs on a snapshot, with hot keys, beside a feed, while a machine is lost | New: `snapshot-close` | | Racks stand for machines, and all share the cores, so a loss removes no capacity. |
+
+### What the harness lacked
+
+- **No scenario read a past time, a materialized view or a revoked table,** and by default no client ever got a cached answer. The only repeated reads were of tables that
+  change several times a second. One writer now advances a table through numbered versions, whose rows the checker can compute.
+- **A past read cannot be recorded as a read at its time,** as a snapshot's first read is. A commit has the time at which it was sent, so the past can show a write that a present
+  read of that moment missed. `PostingCheck` therefore takes its bounds from the past time, but lets other reads rely on it only from its real end.
+- **Racks, upgrades and layout changes each had their own run.** `combined` has them in one history.
+- **Nine reports of the checker had no planted violation:** torn or missing counters, a wrong row count, a visible rollback, unreadable data after recovery, a missing audit log, an audit
+  log above the capacity, a conflict with a swap that did not wait, and a history without any success of some kind. `CheckReportTest` now has 66 cases.
+- **`layout` had four workers,** so nearly every writer was also a replica. It now takes `--workers`.
+
+### Wrong first versions of the new checks
+
+| Failure | Cause | Change |
+|---|---|---|
+| `snapshot-close` found no corrected rows. | It assumed dense ids. | It selects the hundred lowest. |
+| No ticket had `cache_hit`. | A cluster that verifies its cache reports no hit. | A hit is required only with `--cached-results`. |
+| `combined` waited 2 minutes in vain for three replicas in three racks, in three runs of three. | See below. | Its own limit is 6 minutes, and it prints the time. `racks` keeps 2 minutes. |
+
+The first guess for `combined` was that each new layout is moved again, forever. Samples of `gangway.shards` showed steady progress instead, and the moves of a returned rack ended after 170 s.
+The second guess was the volume: each worker held 500 MB, nearly all of it the history of earlier layouts, and a move copies that at a tenth of the measured rate. With 20 s of history the
+run failed in the same way. That setting stays, because the disks no longer fill and history expires under faults. What remains is the number of moves: each shard count is a group of its own,
+and a worker copies eight replicas at a time, for 10 to 60 s each. Why one takes so long was not found. No promise bounds this time, and the shards keep three replicas meanwhile, but in two racks.

@@ -27,7 +27,7 @@ import org.duckdb.DuckDBConnection;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A close whose schema, Parquet data and traces a script in {@code benchmark/workloads} writes to {@code directory}. */
-record ScriptedClose(Path directory) {
+public record ScriptedClose(Path directory) {
     private static final Pattern CREATE_TABLE = Pattern.compile("(?s)CREATE TABLE (\\w+) \\(\\s*(.*?)\\n\\) ([^;]*);");
     private static final long ROWS_PER_PART = 1_000_000;
 
@@ -54,12 +54,17 @@ record ScriptedClose(Path directory) {
         List<TraceQuery> warmUpTrace = close.readTrace("warm-up.jsonl").stream()
                 .filter(query -> query.client() < options.warmUpClientCount)
                 .toList();
-        new CloseMeasurement(options, results, close.readDataset(), close.readTrace("trace.jsonl"), warmUpTrace)
+        new CloseMeasurement(
+                        options,
+                        results,
+                        new Dataset(directory, close.readTables()),
+                        close.readTrace("trace.jsonl"),
+                        warmUpTrace)
                 .measureClose(name, EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL, SystemName.TRINO)));
     }
 
     /** Runs {@code trace} directly on the Parquet files, which need not fit in memory. */
-    AnswerChecker computeAnswers(List<TraceQuery> trace)
+    public AnswerChecker computeAnswers(List<TraceQuery> trace)
             throws IOException, SQLException, ExecutionException, InterruptedException {
         Matcher table = CREATE_TABLE.matcher(Files.readString(directory.resolve("schema.sql")));
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -72,7 +77,7 @@ record ScriptedClose(Path directory) {
         }
     }
 
-    List<TraceQuery> readTrace(String fileName) throws IOException {
+    public List<TraceQuery> readTrace(String fileName) throws IOException {
         return Files.readAllLines(directory.resolve(fileName)).stream()
                 .map(JsonMapper.shared()::readTree)
                 .map(query -> new TraceQuery(
@@ -85,7 +90,7 @@ record ScriptedClose(Path directory) {
                 .toList();
     }
 
-    private Dataset readDataset() throws IOException, SQLException {
+    public List<GeneratedTable> readTables() throws IOException, SQLException {
         List<GeneratedTable> tables = new ArrayList<>();
         Matcher table = CREATE_TABLE.matcher(Files.readString(directory.resolve("schema.sql")));
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
@@ -104,7 +109,7 @@ record ScriptedClose(Path directory) {
                         (partIndex, output) -> writePart(source, partIndex, output)));
             }
         }
-        return new Dataset(directory, tables);
+        return tables;
     }
 
     private String formatSource(String tableName) {

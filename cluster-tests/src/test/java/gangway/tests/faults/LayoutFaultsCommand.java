@@ -13,11 +13,15 @@ final class LayoutFaultsCommand implements Callable<Integer> {
     @Option(names = "--faults")
     int faultCount = 100;
 
+    @Option(names = "--workers", description = "With more than 8, most writes involve only some of the workers.")
+    int workerCount = LocalRun.WORKER_COUNT;
+
     @Override
     public Integer call() throws Exception {
         return CheckCommand.printReport(LocalRun.runAndCheck(
                 options,
                 /* managerCount= */ 3,
+                workerCount,
                 workload -> {
                     workload.addTransactionClients();
                     workload.addLayoutClients();

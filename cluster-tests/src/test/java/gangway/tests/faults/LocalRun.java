@@ -11,11 +11,7 @@ import java.util.function.Consumer;
 
 /** Runs a scenario under the workload on a new cluster on this machine, and checks the history. */
 final class LocalRun {
-    /** Every hit runs again and is compared, so the load is real. Set the variable to false to check the answers of real hits. */
-    private static final String CACHE_VARIABLE =
-            "GANGWAY_VERIFY_RESULT_CACHE=" + System.getenv().getOrDefault("GANGWAY_VERIFY_RESULT_CACHE", "true");
-
-    private static final int WORKER_COUNT = 4;
+    static final int WORKER_COUNT = 4;
     /** Less than the sum of the teams' limits, so that queries also wait for capacity. */
     private static final int WORKER_THREADS = 12;
     /**
@@ -43,7 +39,8 @@ final class LocalRun {
             RunOptions options, int managerCount, int workerCount, Consumer<Workload> addClients, Scenario scenario)
             throws Exception {
         ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, workerCount, WORKER_THREADS, JVM_OPTIONS);
-        List<String> variables = new ArrayList<>(List.of(CACHE_VARIABLE));
+        List<String> variables =
+                new ArrayList<>(List.of("GANGWAY_VERIFY_RESULT_CACHE=" + !options.servesCachedResults));
         options.nodeEnvironment.forEach((name, value) -> variables.add(name + "=" + value));
         try (HistoryFile history = new HistoryFile(options.directory);
                 ProcessCluster cluster = new ProcessCluster(options.directory, shape, variables)) {
@@ -51,6 +48,7 @@ final class LocalRun {
             try (Workload workload =
                     new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {
                 addClients.accept(workload);
+                workload.setExpectsCacheHits(options.servesCachedResults);
                 if (options.hasNoisyTeam) {
                     workload.addNoisyTeam();
                 }

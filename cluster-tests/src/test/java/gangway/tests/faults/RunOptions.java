@@ -21,6 +21,12 @@ final class RunOptions {
     @Option(names = "--noisy-team", description = "Adds a team that exhausts the memory of coordinators and workers.")
     boolean hasNoisyTeam;
 
+    @Option(
+            names = "--cached-results",
+            description =
+                    "Clients get cached results. Otherwise each hit runs again and is compared, so the workers keep their load.")
+    boolean servesCachedResults;
+
     /** Variables that a command adds to the environment of every node. */
     Map<String, String> nodeEnvironment = Map.of();
 }

@@ -39,6 +39,7 @@ public final class CheckReport {
         new TicketCheck(history, report).checkHistory();
         new ReclaimCheck(history, report).checkHistory();
         new WriteCheck(history, report).checkHistory();
+        new PostingCheck(history, report).checkHistory();
         new RecoveryCheck(history, report).checkHistory();
         return report;
     }

@@ -15,6 +15,11 @@ import gangway.tests.faults.history.Event.FairTicket;
 import gangway.tests.faults.history.Event.Fault;
 import gangway.tests.faults.history.Event.Increment;
 import gangway.tests.faults.history.Event.LedgerRead;
+import gangway.tests.faults.history.Event.PostingRead;
+import gangway.tests.faults.history.Event.PostingRefresh;
+import gangway.tests.faults.history.Event.PostingRows;
+import gangway.tests.faults.history.Event.PostingSource;
+import gangway.tests.faults.history.Event.PostingWrite;
 import gangway.tests.faults.history.Event.Query;
 import gangway.tests.faults.history.Event.Recovery;
 import gangway.tests.faults.history.Event.Reservation;
@@ -69,6 +74,13 @@ class CheckReportTest {
             new Increment(createSuccess(100)),
             new Increment(createCall(1000, "08007")),
             new CounterRead(createSuccess(3000), 12, 2, 2),
+            new PostingWrite(createSuccess(100), 2),
+            new PostingRefresh(createSuccess(200)),
+            new PostingWrite(createCall(1000, "08006"), 3),
+            createPostingRead(2000, PostingSource.CURRENT, 0, 2),
+            createPostingRead(3000, PostingSource.CURRENT, 0, 3),
+            createPostingRead(3000, PostingSource.PAST, 1500, 2),
+            createPostingRead(3000, PostingSource.MATERIALIZED_VIEW, 0, 2),
             new Recovery(200_000, List.of())));
     private final List<AuditEntry> auditLog = new ArrayList<>(List.of(
             new AuditEntry("reserve", 9, 9, HOLDER, 2, 0),
@@ -147,6 +159,71 @@ class CheckReportTest {
                         new Increment(createSuccess(4000)),
                         new CounterRead(call, 12, 2, 2)),
                 plantEvents("repeated increment", Promise.P6, new CounterRead(call, 12, 3, 3)),
+                plantEvents("partial increment", Promise.P6, new CounterRead(createSuccess(2000), 12, 1, 2)),
+                plantEvents("missing counter", Promise.P6, new CounterRead(call, 11, 2, 2)),
+                plantEvents(
+                        "wrong number of affected rows",
+                        Promise.P6,
+                        new BatchWrite(createSuccess(100), 1, BatchState.INSERTED, "batch", true, 11)),
+                plantEvents(
+                        "visible rolled-back write",
+                        Promise.P6,
+                        new BatchWrite(createSuccess(100), 4, BatchState.INSERTED, "transaction", false, 12),
+                        createRead(2000, CONFIRMED_BATCH, new BatchRows(4, 12, 12, 1, 1, 0))),
+                plantEvents(
+                        "unreadable after recovery",
+                        Promise.P6,
+                        new Fault(FaultKind.KILL, List.of(WORKER), 190_000, 199_000, ""),
+                        new BatchRead(createCall(200_000, "58030"), 0, List.of())),
+                plantEvents(
+                        "cached result from before a confirmed write",
+                        Promise.P6,
+                        createPostingRead(500, PostingSource.CURRENT, 0, 1)),
+                plantEvents(
+                        "cached result from before a write that was read",
+                        Promise.P6,
+                        createPostingRead(5000, PostingSource.CURRENT, 0, 2)),
+                plantEvents(
+                        "cached result of an uncommitted write",
+                        Promise.P6,
+                        createPostingRead(5000, PostingSource.CURRENT, 0, 1_000_000)),
+                plantEvents(
+                        "appended rows that the cache counts twice",
+                        Promise.P6,
+                        new PostingRead(call, PostingSource.CURRENT, 0, new PostingRows(1, 3, 48, 702))),
+                plantEvents(
+                        "past read without a confirmed write",
+                        Promise.P6,
+                        createPostingRead(5000, PostingSource.PAST, 500, 1)),
+                plantEvents(
+                        "past read with a later write", Promise.P6, createPostingRead(5000, PostingSource.PAST, 50, 2)),
+                plantEvents(
+                        "two answers for one past time",
+                        Promise.P6,
+                        createPostingRead(5000, PostingSource.PAST, 1500, 3)),
+                plantEvents(
+                        "later past time with an earlier version",
+                        Promise.P6,
+                        createPostingRead(5000, PostingSource.PAST, 1400, 3)),
+                plantEvents("history that expires without a full disk", Promise.P2, createExpiredRead()),
+                plantEvents(
+                        "lost refresh",
+                        Promise.P6,
+                        new PostingRefresh(createSuccess(5000)),
+                        createPostingRead(6000, PostingSource.MATERIALIZED_VIEW, 0, 2)),
+                plantEvents(
+                        "empty view during a refresh",
+                        Promise.P6,
+                        new PostingRead(call, PostingSource.MATERIALIZED_VIEW, 0, new PostingRows(0, 0, 0, 0))),
+                plantEvents(
+                        "conflict with a swap that did not wait",
+                        Promise.P2,
+                        createLayoutChange(47_011),
+                        createSwapConflict()),
+                plantEvents(
+                        "missing audit log",
+                        Promise.RECOVERY,
+                        createLedgerRead(20_000, new Reservation(5, 5, "coordinator-1", TEAM, "worker-1", 1))),
                 plantEvents("leftover ticket", Promise.RECOVERY, new Recovery(200_000, List.of("ticket 7 is queued"))),
                 plantEvents(
                         "node exit",
@@ -165,6 +242,30 @@ class CheckReportTest {
         events.addAll(0, plantedEvents);
 
         assertThat(listViolatedPromises()).containsOnly(promise);
+    }
+
+    @Test
+    void acceptsErrorsWithADocumentedCause() {
+        events.addAll(List.of(createLayoutChange(47_010), createSwapConflict(), createExpiredRead()));
+        events.add(new Fault(FaultKind.FULL_DISK, List.of(WORKER), 20_000, 21_000, ""));
+
+        assertThat(listViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void reportsAHistoryThatChecksNothing() {
+        events.removeIf(event -> event instanceof PostingRead read && read.source() == PostingSource.PAST);
+        assertThat(listViolatedPromises()).containsOnly(Promise.P6);
+
+        events.removeIf(event -> event instanceof WorkerRead);
+        assertThat(listViolatedPromises()).containsOnly(Promise.P6, Promise.P1, Promise.RECOVERY);
+    }
+
+    @Test
+    void reportsAnAuditLogOverTheCapacity() {
+        auditLog.add(new AuditEntry("reserve", 3, 3, "admin", 3, 12_000));
+
+        assertThat(listViolatedPromises()).containsOnly(Promise.P4);
     }
 
     @Test
@@ -255,6 +356,23 @@ class CheckReportTest {
 
     private static BatchRead createRead(long startMillis, BatchRows... batches) {
         return new BatchRead(createSuccess(startMillis), 0, List.of(batches));
+    }
+
+    private static PostingRead createPostingRead(
+            long startMillis, PostingSource source, long pastMillis, long version) {
+        return new PostingRead(createSuccess(startMillis), source, pastMillis, PostingCheck.computeRows(version));
+    }
+
+    private static PostingRead createExpiredRead() {
+        return new PostingRead(createCall(30_000, "72000"), PostingSource.PAST, 25_000, new PostingRows(0, 0, 0, 0));
+    }
+
+    private static Query createLayoutChange(long startMillis) {
+        return new Query(new Call("admin", startMillis, 51_000, Call.SUCCESS, ""), "LAYOUT_CHANGE", "");
+    }
+
+    private static Query createSwapConflict() {
+        return new Query(new Call(TEAM, 50_000, 50_010, "40001", "a change of the definition"), "CLAIM", "");
     }
 
     private static LedgerRead createLedgerRead(long startMillis, long ticketId, String team, int threads) {

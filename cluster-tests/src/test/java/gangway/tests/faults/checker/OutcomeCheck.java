@@ -12,6 +12,7 @@ import gangway.tests.faults.history.Event.Fault;
 import gangway.tests.faults.history.Event.Increment;
 import gangway.tests.faults.history.Event.Query;
 import gangway.tests.faults.history.Event.Request;
+import gangway.tests.faults.history.FaultKind;
 import java.util.List;
 import java.util.Set;
 
@@ -29,10 +30,16 @@ record OutcomeCheck(History history, CheckReport report) {
         for (Request request : history.listEvents(Request.class)) {
             Call call = request.call();
             report.incrementCount(request.getClass().getSimpleName(), call.sqlState());
+            if (request instanceof Query query && call.hasSucceeded()) {
+                report.incrementCount("Successful Query by name", query.name());
+            }
             if (request instanceof Query query && !query.difference().isEmpty()) {
                 report.addViolation(Promise.P2, "wrong answer: " + query);
             }
-            if (!call.hasSucceeded() && !isExpectedError(request) && !isConflictWithSwap(call)) {
+            if (!call.hasSucceeded()
+                    && !isExpectedError(request)
+                    && !isConflictWithSwap(call)
+                    && !isExpiryOnFullDisk(request)) {
                 if (isShortage(call)) {
                     report.addViolation(Promise.P7, "a team within its share lacked memory or space: " + request);
                 } else if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
@@ -78,6 +85,23 @@ record OutcomeCheck(History history, CheckReport report) {
                         .map(Query::call)
                         .anyMatch(change -> change.startMillis() + 3_000 <= call.endMillis()
                                 && call.startMillis() <= change.endMillis());
+    }
+
+    /** History gives way on a nearly full disk, which an injected fault or a refused write must show. */
+    private boolean isExpiryOnFullDisk(Request request) {
+        if (!(request instanceof Event.PostingRead read)
+                || !read.call().sqlState().equals("72000")) {
+            return false;
+        }
+        long startMillis = read.pastMillis() - FAULT_EFFECT_MILLIS;
+        long endMillis = read.call().endMillis();
+        return history.listFaults(startMillis, endMillis).stream()
+                        .anyMatch(fault -> fault.kind() == FaultKind.FULL_DISK)
+                || history.listEvents(Request.class).stream()
+                        .map(Request::call)
+                        .anyMatch(call -> call.sqlState().equals("53100")
+                                && call.endMillis() >= startMillis
+                                && call.startMillis() <= endMillis + FAULT_EFFECT_MILLIS);
     }
 
     /** A full disk also causes SQLSTATE 53100, but with another message. */

@@ -19,7 +19,9 @@ record RecoveryCheck(History history, CheckReport report) {
             }
         }
         for (Class<?> type : Request.class.getPermittedSubclasses()) {
-            if (history.listSuccesses(type.asSubclass(Request.class)).isEmpty()) {
+            // The soak has no postings, and PostingCheck requires their successes in other runs.
+            if (type != Event.PostingRequest.class
+                    && history.listSuccesses(type.asSubclass(Request.class)).isEmpty()) {
                 report.addViolation(Promise.RECOVERY, "no " + type.getSimpleName() + " succeeded");
             }
         }

@@ -9,6 +9,9 @@ public sealed interface Event {
     /** The number of rows in each batch, and in the table {@code counters}. */
     int ROWS_PER_WRITE = 12;
 
+    /** A version of {@code postings} that is a multiple of this number deletes all but this many versions. */
+    int POSTING_DELETE_INTERVAL = 8;
+
     /** The team that exhausts shared resources on purpose. */
     String NOISY_TEAM = "noisy";
 
@@ -54,6 +57,27 @@ public sealed interface Event {
     record Increment(Call call) implements Request {}
 
     record CounterRead(Call call, int rowCount, long minValue, long maxValue) implements Request {}
+
+    /** A request on the table {@code postings}. Each version adds {@link #ROWS_PER_WRITE} rows to it. */
+    sealed interface PostingRequest extends Request {}
+
+    /** A transaction that advances {@code postings} to {@code version}. It is repeated with its request id until it is confirmed. */
+    record PostingWrite(Call call, long version) implements PostingRequest {}
+
+    /** A refresh of the materialized view that copies {@code postings}. */
+    record PostingRefresh(Call call) implements PostingRequest {}
+
+    enum PostingSource {
+        CURRENT,
+        PAST,
+        MATERIALIZED_VIEW
+    }
+
+    /** {@code pastMillis} is the time in {@code FOR SYSTEM_TIME AS OF}, or 0 unless the source is {@code PAST}. */
+    record PostingRead(Call call, PostingSource source, long pastMillis, PostingRows rows) implements PostingRequest {}
+
+    /** {@code checksum} is the sum of {@code version * line}. */
+    record PostingRows(long minVersion, long maxVersion, long rowCount, long checksum) {}
 
     /** A {@code POST} of an HTTP query. */
     record Submission(Call call, String requestId, long ticketId, long sequence) implements Request {}

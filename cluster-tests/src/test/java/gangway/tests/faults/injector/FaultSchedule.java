@@ -113,6 +113,22 @@ public final class FaultSchedule {
         restartWithInstallation(nextHome, nextHome.resolve("lib"));
         restartWithInstallation(ProcessCluster.HOME, ProcessCluster.HOME.resolve("cli/target/lib"));
         restartWithInstallation(nextHome, nextHome.resolve("lib"));
+        finalizeUpgrade(nextVersion);
+    }
+
+    /** Upgrades every second node, loses a rack while both releases run, and then upgrades all nodes and finalizes. */
+    public void runUpgradeWithRackLosses(Racks racks, Path nextHome, int nextVersion) throws Exception {
+        List<NodeProcess> nodes = cluster.listNodes();
+        for (int index = random.nextInt(2); index < nodes.size(); index += 2) {
+            nodes.get(index).setInstallation(nextHome, nextHome.resolve("lib"));
+            runRound(List.of(planFault(FaultKind.PLANNED_RESTART, List.of(nodes.get(index)), 0, Duration.ZERO)));
+        }
+        runRackLosses(racks);
+        restartWithInstallation(nextHome, nextHome.resolve("lib"));
+        finalizeUpgrade(nextVersion);
+    }
+
+    private void finalizeUpgrade(int nextVersion) throws Exception {
         runBesideFaults(
                 List.of(planFault(FaultKind.KILL, List.of(cluster.findLeader()), random.nextInt(100), Duration.ZERO)),
                 "ALTER CLUSTER FINALIZE UPGRADE");

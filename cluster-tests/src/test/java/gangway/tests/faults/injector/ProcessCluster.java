@@ -25,7 +25,7 @@ public final class ProcessCluster implements AutoCloseable {
     public static final Path HOME = Path.of(System.getProperty("gangway.home"));
     private static final int COORDINATOR_COUNT = 2;
     private static final int PORTS_PER_NODE = 3;
-    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
+    static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
 
     /** {@code installation} is the built checkout whose nodes run. Only isolated hosts differ from each other. */
     public record Shape(
@@ -120,7 +120,11 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Repeats {@code sql} until it returns a row, and returns that row's first value. */
     public String awaitValue(String sql) throws SQLException, InterruptedException {
-        return repeatStatement(sql, statement -> {
+        return awaitValue(sql, QUERY_TIMEOUT);
+    }
+
+    String awaitValue(String sql, Duration timeout) throws SQLException, InterruptedException {
+        return repeatStatement(sql, timeout, statement -> {
             ResultSet rows = statement.executeQuery(sql);
             return rows.next() ? rows.getString(1) : null;
         });
@@ -128,7 +132,7 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Repeats {@code sql} until it succeeds. */
     void awaitSuccess(String sql) throws SQLException, InterruptedException {
-        repeatStatement(sql, statement -> Boolean.toString(statement.execute(sql)));
+        repeatStatement(sql, QUERY_TIMEOUT, statement -> Boolean.toString(statement.execute(sql)));
     }
 
     private interface Attempt {
@@ -136,8 +140,9 @@ public final class ProcessCluster implements AutoCloseable {
         String run(Statement statement) throws SQLException;
     }
 
-    private String repeatStatement(String sql, Attempt action) throws SQLException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + QUERY_TIMEOUT.toNanos();
+    private String repeatStatement(String sql, Duration timeout, Attempt action)
+            throws SQLException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         SQLException lastError = null;
         for (int attempt = 0; System.nanoTime() < deadlineNanos; attempt++) {
             try (Connection connection = endpoints.openConnection(attempt % COORDINATOR_COUNT, "admin");
@@ -151,10 +156,10 @@ public final class ProcessCluster implements AutoCloseable {
             }
             Thread.sleep(200);
         }
-        throw new SQLException("no row within %s from: %s".formatted(QUERY_TIMEOUT, sql), lastError);
+        throw new SQLException("no row within %s from: %s".formatted(timeout, sql), lastError);
     }
 
-    NodeProcess findLeader() throws SQLException, InterruptedException {
+    public NodeProcess findLeader() throws SQLException, InterruptedException {
         String name = awaitValue("SELECT name FROM gangway.nodes WHERE is_leader");
         return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
     }

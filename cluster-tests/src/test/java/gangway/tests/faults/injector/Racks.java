@@ -1,8 +1,10 @@
 package gangway.tests.faults.injector;
 
+import com.google.common.base.Stopwatch;
 import gangway.cli.cluster.NodeRole;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -12,8 +14,14 @@ public final class Racks {
 
     private final ProcessCluster cluster;
     private final int rackCount;
+    private final Duration placementTimeout;
 
     public Racks(ProcessCluster cluster, int rackCount) {
+        this(cluster, rackCount, ProcessCluster.QUERY_TIMEOUT);
+    }
+
+    public Racks(ProcessCluster cluster, int rackCount, Duration placementTimeout) {
+        this.placementTimeout = placementTimeout;
         this.cluster = cluster;
         this.rackCount = rackCount;
     }
@@ -34,13 +42,18 @@ public final class Racks {
 
     /** Waits until each distributed shard has exactly three replicas, all in sync, in {@code expectedRackCount} racks. */
     public void awaitPlacement(int expectedRackCount) throws SQLException, InterruptedException {
-        cluster.awaitValue("""
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        cluster.awaitValue(
+                """
                 SELECT 1 FROM (
                     SELECT count(DISTINCT rack) AS rack_count, count(*) AS replica_count,
                         bool_and(shards.state = 'in_sync') AS is_in_sync
                     FROM gangway.shards JOIN gangway.nodes ON name = worker GROUP BY table_name, shard) placements
                 WHERE replica_count < %s
-                HAVING bool_and(rack_count = %s AND replica_count = 3 AND is_in_sync)""".formatted(cluster.listNodes(NodeRole.WORKER).size(), expectedRackCount));
+                HAVING bool_and(rack_count = %s AND replica_count = 3 AND is_in_sync)""".formatted(cluster.listNodes(NodeRole.WORKER).size(), expectedRackCount), placementTimeout);
+        System.out.printf(
+                "  the replicas were in %s racks after %s s%n",
+                expectedRackCount, stopwatch.elapsed().toSeconds());
     }
 
     /** Stops the workers of {@code rack} at once. If {@code isSilent}, their connections stay open, as after a power loss. */

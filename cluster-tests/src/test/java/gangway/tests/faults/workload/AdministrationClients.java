@@ -33,6 +33,32 @@ final class AdministrationClients {
             new SchemaStep(
                     "DROP TABLE %1$s", "SELECT count(*) FROM information_schema.columns WHERE table_name = '%1$s'", 0));
 
+    /** No other client's snapshot covers this schema, so none prevents {@code VACUUM}. */
+    static final String RECOVERY_SCHEMA = "CREATE SCHEMA mistakes";
+
+    private static final String RECOVERY_SUM_SQL = "SELECT sum(n) FROM mistakes.%1$s";
+
+    /** The snapshot holds the history, which would otherwise give way on a full disk. */
+    private static final List<SchemaStep> RECOVERY_STEPS = List.of(
+            new SchemaStep(
+                    "CREATE TABLE mistakes.%1$s (n bigint PRIMARY KEY); INSERT INTO mistakes.%1$s SELECT generate_series(1, 100)",
+                    RECOVERY_SUM_SQL, 5050),
+            new SchemaStep(
+                    "CREATE SNAPSHOT %1$s FOR TABLE mistakes.%1$s", RECOVERY_SUM_SQL + " FOR SNAPSHOT %1$s", 5050),
+            new SchemaStep("DELETE FROM mistakes.%1$s WHERE n > 10", RECOVERY_SUM_SQL, 55),
+            new SchemaStep("RESTORE TABLE mistakes.%1$s FOR SNAPSHOT %1$s", RECOVERY_SUM_SQL, 5050),
+            new SchemaStep("DROP TABLE mistakes.%1$s", RECOVERY_SUM_SQL + " FOR SNAPSHOT %1$s", 5050),
+            new SchemaStep("UNDROP TABLE mistakes.%1$s", RECOVERY_SUM_SQL, 5050),
+            new SchemaStep("DROP SNAPSHOT %1$s", RECOVERY_SUM_SQL, 5050),
+            new SchemaStep(
+                    "VACUUM mistakes.%1$s",
+                    "SELECT coalesce(sum(history_bytes), 0) FROM gangway.table_history WHERE table_name = '%1$s'", 0),
+            new SchemaStep(
+                    "INSERT INTO mistakes.%1$s VALUES (100), (101) ON CONFLICT DO NOTHING", RECOVERY_SUM_SQL, 5151),
+            new SchemaStep(
+                    "DROP TABLE mistakes.%1$s PURGE",
+                    "SELECT count(*) FROM gangway.table_history WHERE table_name = '%1$s'", 0));
+
     /** Each list has its own tables and its own client. */
     static final List<List<String>> LAYOUT_CYCLES = List.of(
             List.of(
@@ -40,6 +66,7 @@ final class AdministrationClients {
                     "entries SET DISTRIBUTED BY (batch_id)",
                     "entries SET DISTRIBUTED RANDOMLY",
                     "entries SET DISTRIBUTED BY (row_index), SET (shards = 6)"),
+            List.of("postings SET (shards = 3)", "postings SET (shards = 6)"),
             List.of(
                     "counters SET DISTRIBUTED REPLICATED",
                     "replicated_entries SET DISTRIBUTED BY (row_index)",
@@ -81,6 +108,10 @@ final class AdministrationClients {
         changeSchema(session, NEW_TABLE_STEPS);
     }
 
+    void recoverFromMistakes(SqlSession session) {
+        changeSchema(session, RECOVERY_STEPS);
+    }
+
     /** Runs {@code steps} until one fails. Each is verified on a new connection, which may have another coordinator. */
     private void changeSchema(SqlSession session, List<SchemaStep> steps) {
         String name = "draft_" + nameCount.incrementAndGet();
@@ -110,6 +141,15 @@ final class AdministrationClients {
                 session,
                 "COMPACTION",
                 "SELECT 1 FROM gangway.tickets WHERE team = 'gangway_compaction' AND state = 'succeeded' LIMIT 1",
+                1);
+    }
+
+    /** Requires that the result cache has had an answer for {@code team}. */
+    void verifyCacheHit(SqlSession session, String team) {
+        verifyValue(
+                session,
+                "CACHE_HIT",
+                "SELECT 1 FROM gangway.tickets WHERE team = '%s' AND cache_hit LIMIT 1".formatted(team),
                 1);
     }
 

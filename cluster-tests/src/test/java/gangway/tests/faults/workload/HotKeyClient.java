@@ -19,7 +19,7 @@ import java.util.Set;
 final class HotKeyClient {
     private static final long ROW_COUNT = 200_000;
 
-    private static final String CREATE_SQL = """
+    static final String CREATE_SQL = """
             CREATE TABLE IF NOT EXISTS visits WITH (shards = 6) DISTRIBUTED BY (site) AS
             SELECT CASE WHEN n %% 10 < 8 THEN 0 ELSE n END AS site, n AS page, n AS slot FROM generate_series(1, %s) n
             """.formatted(ROW_COUNT);

@@ -72,6 +72,7 @@ public final class Workload implements AutoCloseable {
     private List<String> teams = List.of();
     private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS;
     private HotKeyClient hotKeys;
+    private boolean expectsCacheHits;
     private volatile boolean isStopping;
 
     /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
@@ -97,7 +98,7 @@ public final class Workload implements AutoCloseable {
         reads = new ReadClients(history, tickets, AnswerChecker.computeAnswers(tables, trace, ProgressListener.SILENT));
     }
 
-    /** Adds clients that rotate a table, repeat whole transactions and read snapshots. It precedes {@link #startClients}. */
+    /** Adds clients that rotate a table, repeat whole transactions, and read snapshots, the past and cached results. It precedes {@link #startClients}. */
     public void addTransactionClients() {
         IntSupplier anyCoordinator = endpoints::drawCoordinatorIndex;
         TransactionClients transactions = new TransactionClients(history);
@@ -107,6 +108,27 @@ public final class Workload implements AutoCloseable {
                 new Client("admin", anyCoordinator, 500, transactions::rotateInbox),
                 new Client("admin", anyCoordinator, 700, new SnapshotClient(history, writes)::runStep),
                 new Client("reader", anyCoordinator, 100, transactions::compareReports)));
+        addCacheAndHistoryClients();
+    }
+
+    private void addCacheAndHistoryClients() {
+        IntSupplier anyCoordinator = endpoints::drawCoordinatorIndex;
+        PostingClients postings = new PostingClients(history);
+        extraSchema.addAll(PostingClients.SCHEMA);
+        extraSchema.addAll(PrivilegeClient.SCHEMA);
+        extraSchema.add(AdministrationClients.RECOVERY_SCHEMA);
+        extraClients.addAll(List.of(
+                new Client(PostingClients.TEAM, anyCoordinator, 700, postings::writeVersion),
+                new Client(PostingClients.TEAM, anyCoordinator, 500, postings::readPastVersions),
+                new Client(PostingClients.TEAM, anyCoordinator, 500, postings::readView),
+                new Client("admin", anyCoordinator, 2000, postings::refreshView),
+                new Client(PrivilegeClient.TEAM, anyCoordinator, 700, new PrivilegeClient(endpoints, history)::runStep),
+                new Client("admin", anyCoordinator, 2000, administration::recoverFromMistakes)));
+        for (int index = 0; index < endpoints.coordinators().size(); index++) {
+            int coordinatorIndex = index;
+            extraClients.add(
+                    new Client(PostingClients.TEAM, () -> coordinatorIndex, 200, postings::readCurrentVersion));
+        }
     }
 
     /** Adds clients that keep changing the layouts of written and of month-end tables. It precedes {@link #startClients}. */
@@ -121,6 +143,18 @@ public final class Workload implements AutoCloseable {
         }
         hotKeys = new HotKeyClient(history, administration);
         extraClients.add(new Client("admin", endpoints::drawCoordinatorIndex, 1000, hotKeys::runStep));
+    }
+
+    /**
+     * Lets the history of the larger tables expire during the run. With the default retention, each layout change adds a copy of its table
+     * to what every later move of a shard must copy. It follows {@link #addLayoutClients} and precedes {@link #startClients}.
+     */
+    public void shortenHistoryRetention() {
+        extraSchema.add(HotKeyClient.CREATE_SQL);
+        for (String table : List.of(
+                "entries", "replicated_entries", "keyed_entries", "numbers", "charges", "shipments", "visits")) {
+            extraSchema.add("ALTER TABLE %s SET (history_retention = '20 seconds')".formatted(table));
+        }
     }
 
     /** Adds clients that take backups, and that copy from and to {@code server}. It precedes {@link #startClients}. */
@@ -145,6 +179,11 @@ public final class Workload implements AutoCloseable {
         // P5.
         extraClients.add(
                 new Client(Event.NOISY_TEAM, endpoints::drawCoordinatorIndex, 1000, reads::runLargeAggregates));
+    }
+
+    /** A cluster that verifies its result cache reports no hit. */
+    public void setExpectsCacheHits(boolean expectsCacheHits) {
+        this.expectsCacheHits = expectsCacheHits;
     }
 
     public void setLedgerDelay(int delayMillis) {
@@ -197,6 +236,9 @@ public final class Workload implements AutoCloseable {
         claims.verifyClaims(adminSession);
         reads.readWorkerCounters(adminSession, teams);
         administration.verifyCompaction(adminSession);
+        if (expectsCacheHits && teams.contains(PostingClients.TEAM)) {
+            administration.verifyCacheHit(adminSession, PostingClients.TEAM);
+        }
         if (hotKeys != null) {
             hotKeys.verifySpreading(adminSession, RECOVERY_TIMEOUT);
         }
