@@ -494,6 +494,7 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [Give a restored copy of a table its own sequence name](restored-copy-shares-a-sequence-name.md)
 - [A former only manager started a second group](former-only-manager-starts-a-second-group.md)
 - [An epoch knew only its last definition](past-columns-and-unpopulated-views.md)
+- [A coordinator's pause counted as a query's computation](pause-counts-as-computation.md)
 - [An expired certificate replaced a valid one](expired-certificate-replaces-a-valid-one.md)
 - [A forced recovery did not start with outdated `--managers`](recovery-with-outdated-manager-options.md)
 - [The query history omitted prepared statements, and kept some secrets](history-of-execute-and-of-failed-secrets.md)

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalExecution implements TaskContext, DriverContext, Quota {
     private static final long MAX_MEMORY_BYTES = 256L << 20;
     private static final long MAX_BYTES_WITHOUT_PERMIT = 256 << 10;
-    private static final Duration MAX_COMPUTE_TIME = Duration.ofSeconds(30);
     private static final Duration TIME_SLICE = Duration.ofMillis(2);
 
     private final PlanNode root;
@@ -42,9 +41,9 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     private final EvaluationContext context;
     private final TeamPermits permits;
     private final SessionMemory.Allocation allocation;
+    private final ComputeBudget budget = new ComputeBudget();
     private boolean hasPermit;
     private long reservedBytes;
-    private long computeNanos;
     private long sliceStartNanos = System.nanoTime();
 
     private LocalExecution(PlanNode root, ScanRequest request, EvaluationContext context, SessionMemory memory) {
@@ -205,13 +204,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     }
 
     private void endSlice() {
-        computeNanos += System.nanoTime() - sliceStartNanos;
-        if (computeNanos > MAX_COMPUTE_TIME.toNanos()) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "query without a ticket exceeds the limit of %s s of computation"
-                            .formatted(MAX_COMPUTE_TIME.toSeconds()));
-        }
+        budget.addSlice(System.nanoTime() - sliceStartNanos);
     }
 
     private static SqlException createMemoryError() {
