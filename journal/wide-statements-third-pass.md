@@ -31,6 +31,9 @@ The typical statement needs a third of DuckDB's time. In a profile of the first 
 The padded form of `greatest(a, b)` takes the scale of `a` where the result equals `a`, as PostgreSQL does. Its test found an older bug: all groups of `sum(DISTINCT x)` shared one table of values, so one group's `1` came back as
 another's `1.00`. Such numerics are now stored by group (ce74a666).
 
+The full close at scale 0.25 with 1,000 clients alternated between c3df5c3b and a build with these changes and that day's others, on four workers. Warm closes took 14.0, 12.1, 12.8 and 13.4 CPU seconds of the workers
+before, and 13.6, 11.0, 13.1 and 11.7 after, which is within the noise. Every answer was right, as were those of 22 of the statements with 48 MB of query memory.
+
 ## What lost
 
 The first two are in bcb2aa1b, which d908adbb removes.
