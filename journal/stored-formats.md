@@ -93,5 +93,5 @@ metrics, settings, function names and catalog columns, and 26 words such as `qua
 
 ### Wrong guess
 
-The stored formats were expected to be the risk, and they had no fault. Every finding came from comparing the two releases' interfaces, or from
+The stored formats were expected to be the risk, and they had no fault. Every finding came from checking the interfaces against the manual, or from
 reading the logs of runs that had passed.
