@@ -177,6 +177,19 @@ The three delays were removed together, so their own gains are unknown. More thr
 The first two delays are removed. **The third stays:** without its light turns, a lender got no CPU time at all for up to 3 s, where it now keeps a quarter of its share. `RunQueueTest` caught that. Commit c5865ced has that rule and the order by size, and 4d79965a removes them.
 Long tickets keep two threads for each core, up to the earlier three quarters, because 24 threads would leave cores of a larger worker idle. That changes nothing on workers with 8 cores.
 
+The code as built (3eb021a1) then ran on three new clusters with seed 81239. The host was contended during the first.
+
+| Order | Time (s) | p99 (s) | Narrow p99 (% of the time) | Queued (ms) | After the grant (ms) |
+|---|---|---|---|---|---|
+| FIFO, third close | 9.1 / 7.8 / 7.8 | 5.61 / 4.79 / 5.02 | 31 / 29 / 33 | 2,810 / 2,230 / 2,530 | 20 to 30 |
+| `fair`, fourth | 8.6 / 7.0 / 7.6 | 5.62 / 4.75 / 5.18 | 18.3 / 10.7 / 10.7 | 1,260 / 510 / 520 | 280 / 230 / 270 |
+| FIFO, sixth | 8.4 / 7.2 / 7.2 | 5.25 / 4.60 / 4.58 | 31 / 30 / 28 | 2,480 / 2,170 / 2,000 | 20 to 30 |
+
+**`fair` still misses its 8%, and the three kept changes show no gain without the dropped rule,** although the seeds differ. They move about 100 ms from the queue to the workers. The light teams' long queries are therefore probably the delay that matters. The next thing to try
+is to deny them only their burst, or to defer their quarter by half a second, which would keep that quarter.
+
+In the same clusters, a colleague's two reports took 2.5 / 2.4 / 2.2 and 2.5 / 3.1 / 3.5 times their idle times at the median, and 1.7 / 1.4 / 1.3 and 1.7 / 1.5 / 1.7 when urgent. The slowest single runs took 6 times, with either priority.
+
 ## A full-width query under a longer flood
 
 These are the longest waits in seconds in the simulator's traces, with a flood of 600, 1,200 and 2,400 s. A starved query's would double each time.
@@ -190,5 +203,6 @@ These are the longest waits in seconds in the simulator's traces, with a flood o
 ## Wrong guesses
 
 - **Loans to the queries that block a queue are free.** Their second and third seconds gained narrow queries nothing at 256 threads, and cost the median team over a second.
+- **Of three changes that were timed together, the smallest can be dropped.** It was probably the one that gained.
 - **Shortest first among short tickets helps narrow queries.** It raised their p99 by half, probably because the largest narrow estimates then wait for all smaller ones.
 - **A colleague's report is short of threads or of CPU**, or waits in the exchanges' queues. It was short of tasks.

@@ -79,6 +79,8 @@ With 320 threads, three clusters on the 32-core machine (seed 77431) logged each
 
 **Warm closes meet the goal, and a first close misses it.** No formula was better throughout, so the current one stays. Shorter waits are forecast too long: of those between 1 and 2 s, 34 to 78% are within the factor, and of those between 0.3 and 1 s, 25 to 37%.
 
+With seed 81239, the first close had 60 / 65 / 77%, the second 79 / 100 / 88%, the third 79 / 98 / 90%, and a close under `fair` 79 / 100 / 89%. The host was contended during the first of these clusters.
+
 ## Wrong guesses
 
 - **An interval without a grant at its end has no information.** Dropping it lost the lookups that had ended inside it, and run times were forecast 50 times too long.

@@ -78,6 +78,8 @@ The rows below were switched while the cluster ran, in reverse order on the seco
 A transaction's first row waits 0.4 s for its last, which is part of these times. The first change takes nothing from another team beyond the existing limits of loans. Letting writes borrow first would give all loans to one team's flood of small
 writes, and the goal does not need it. Commit c5865ced has it, and 4d79965a removes it.
 
+As built (3eb021a1, seed 81239), a feed that was offered 52,000 rows per second stored 51,400 to 51,500, visible after 1.97 / 1.61 / 1.25 s at p99. Its close took 0.98 / 1.06 / 1.08 times as long as an earlier one, and 1.06 / 1.15 / 1.17 times as long as the next.
+
 ### The cost of one write
 
 | Change | Its own gain |
@@ -93,4 +95,4 @@ segments, which have no index by row id.
 ### Wrong guesses
 
 - **The feed needs more than its share.** It uses about half a core, which is roughly the share of one of 61 teams. It lost its turns by lending them.
-- **The coordinator's round trips are the wait.** They looked so on 8 overloaded cores, and were a seventh of it on the quiet machine.
+- **The coordinator's round trips are the wait.** They looked so on 8 overloaded cores, and were an eighth of it on the quiet machine.
