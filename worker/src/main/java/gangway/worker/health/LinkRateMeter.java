@@ -1,5 +1,7 @@
 package gangway.worker.health;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import gangway.control.health.LinkRateTracker;
@@ -49,9 +51,19 @@ public final class LinkRateMeter {
     }
 
     private LinkRateTracker.Sample readSample() {
-        List<List<String>> interfaces;
+        List<List<String>> interfaces = readInterfaces(INTERFACE_COUNTERS);
+        return new LinkRateTracker.Sample(
+                System.nanoTime(),
+                sumField(interfaces, SENT_BYTES_INDEX),
+                sumField(interfaces, RECEIVED_BYTES_INDEX),
+                window.estimateBacklogNanos(),
+                window.pollAcknowledgements());
+    }
+
+    /** Returns the fields of each interface except loopback. A name is a byte string, which need not be UTF-8. */
+    static List<List<String>> readInterfaces(Path counters) {
         try {
-            interfaces = Files.readAllLines(INTERFACE_COUNTERS).stream()
+            return Files.readAllLines(counters, ISO_8859_1).stream()
                     .skip(HEADER_LINE_COUNT)
                     .map(FIELD_SPLITTER::splitToList)
                     .filter(fields -> !fields.getFirst().equals("lo"))
@@ -59,12 +71,6 @@ public final class LinkRateMeter {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return new LinkRateTracker.Sample(
-                System.nanoTime(),
-                sumField(interfaces, SENT_BYTES_INDEX),
-                sumField(interfaces, RECEIVED_BYTES_INDEX),
-                window.estimateBacklogNanos(),
-                window.pollAcknowledgements());
     }
 
     private static long sumField(List<List<String>> interfaces, int fieldIndex) {
