@@ -39,6 +39,8 @@ final class QueryHistorySpaceTest {
                 TestCluster.WITH_QUERY_HISTORY, "--managers", 1, "--coordinators", 1, "--workers", 3, "--racks", 3);
         cluster.restartWithSmallDisks(DISK_MEBIBYTES);
         admin = connect("admin");
+        // Rows that were stored before the restart are lost with the disks, which would stop the history's writer.
+        admin.execute("DROP TABLE IF EXISTS gangway.stored_statements, gangway.stored_logins CASCADE");
         admin.execute("CREATE TABLE probed AS SELECT 1 AS id", "GRANT SELECT ON probed TO public");
     }
 
