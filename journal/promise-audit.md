@@ -199,3 +199,17 @@ The first guess for `combined` was that each new layout is moved again, forever.
 The second guess was the volume: each worker held 500 MB, nearly all of it the history of earlier layouts, and a move copies that at a tenth of the measured rate. With 20 s of history the
 run failed in the same way. That setting stays, because the disks no longer fill and history expires under faults. What remains is the number of moves: each shard count is a group of its own,
 and a worker copies eight replicas at a time, for 10 to 60 s each. Why one takes so long was not found. No promise bounds this time, and the shards keep three replicas meanwhile, but in two racks.
+
+### Runs before the last changes
+
+These shared 8 cores with other work, on commits from 1afabeb1 to 4048a78b. No run showed a wrong answer, a lost or partial write, a lost ticket, an exceeded limit or a leak.
+
+| Run | Result |
+|---|---|
+| `soak`, `reclaim`, and `peak --scale 0.25 --clients 1000 --pairs 3` | Passed. None had run since 0.4.0. The soak's longest request took 55 s of the allowed 60. |
+| `reclaim --silent`; `layout --workers 12`, 40 faults | One report each, from the wrong first version of the check for a cache hit |
+| `layout`, 13 faults; `object-storage`, 40 faults; `managers`; all with cached results | No violation |
+| `combined` with 8 minutes for the placement and the default retention, 59 faults | No violation in 129,000 requests |
+| `snapshot-close --feed-rate 20000` at scale 0.25 | Passed, with 0.97 times the time and 1.04 times the p99 |
+| `snapshot-close` at scale 1, stopped after two of its three losses | All 42,000 answers and all totals were right. Six busy cores gave the feed 21,000 to 50,000 rows a second, up to 48 s late. |
+| A model of four keyed tables on 20 workers, with 2,700 writes of seven kinds, 117 layout changes, 86 restores and past lookups, beside a fair team, while a worker and each manager were killed and a worker was drained | No difference and no error |
