@@ -42,6 +42,6 @@ connects to its peers by itself, but to ten a second.
 | TCP keep-alive after 5 s instead of 60 | Not built. 400 idle workers would send 64,000 packets a second. |
 | The next handshake reports that a connection was lost | Not built. It would fail attempts that began after the loss. |
 | **The reply to a heartbeat names the workers that have registered since** | Each worker probes only those connections, within a second. A restarted worker gets few reads that early. |
-| **A consumer asks the last eight producers of an exchange every 2.4 s** | It bounds the wait for any other lost end marker. |
+| **A consumer asks the last eight producers of an exchange every 2.4 s** | It bounds the wait for another lost end marker, but only if the query has exited on that producer. |
 
-On one machine, 24 workers reconnect within 2.4 s, so neither change shows there. Only unit tests and [400 workers](faults-on-400-workers.md) can measure them.
+On one machine, 24 workers reconnect within 2.4 s, so neither change shows there. On [400 workers](faults-on-400-workers.md#the-returns), no attempt failed between workers after a restart. After a partition, one write still waited for 60 s.

@@ -5,7 +5,7 @@
 On one machine, [a lost host](machine-loss.md) and [a lost rack](racks.md) fail no query. Does that hold on a real network at the peak of a full close, and is every confirmed write kept? The targets are no failed query, no healthy worker
 marked dead, at most 1.5 times the time and the p99, and at most 1.2 times the time during the repair.
 
-**No statement failed, and no write was lost. A machine's loss meets the targets. The rack's loss missed that of the time, because one query waited 17 s.** Each fault ran once on 611f4505.
+**No statement failed, and no write was lost. A machine's loss meets the targets. The rack's loss missed that of the time, because one query waited 17 s.** Each fault ran once on 611f4505. [Release 0.6.0](#release-060) ran them again.
 
 ## Method
 
@@ -86,3 +86,78 @@ Only many machines can answer these:
 1. Is the loss of a rack within 1.5 times now that 4fc5cff8 repeats a query which awaits a dead worker? What do a machine's loss and its return cost, with the [probes of old connections](congestion-control.md#stale-connections)?
 2. How long does a restart of all ten racks in turn take during closes, and does a statement fail?
 3. What are the time and the p99 at scale 4 against 0.5.0, on a fresh seed? These machines default to BBR, so the same build with BBR runs beside them, to show whether [Reno](congestion-control.md) costs time.
+4. This one arose during the run: does the [verdict on slow links](slow-links.md), which fired without a fault, cost time?
+
+The run used 06b0e801 and seed 52906, in the layout above, for 363 core-hours. **All answers of 56 closes were right, and no statement failed.** The writers sent 35,535 requests, 31,203 of them writes. The checker found no lost or repeated write,
+and found all three planted violations. **It found one real violation of P5:** a `MERGE` took 63 s [after a partition](#the-returns).
+
+### Without a fault
+
+The three clusters ran side by side and took turns. Cells are the time and the p99 in seconds.
+
+| Close | 0.6.0 | 0.6.0 with BBR | 0.5.0 |
+|---|---|---|---|
+| First | 14.1 / 10.1 | 13.4 / 9.9 | 50.9 / 43.9 |
+| Second | 11.8 / 8.2 | 10.9 / 7.5 | 22.8 / 17.0 |
+| Warm | 10.5 / 7.3 | 10.5 / 7.1 | 20.2 / 15.8 |
+| Warm | 10.2 / 6.7 | 9.8 / 6.0 | 16.1 / 11.6 |
+| Warm | 11.9 / 7.9 | 11.5 / 7.6 | 46.1 / 33.5 |
+
+The medians of the warm closes are 0.52 and 0.46 times those of 0.5.0. Its last close collapsed with 741 retries, and that traffic made the idle 0.6.0 cluster elect twice and mark one healthy worker dead.
+
+**Reno was never faster than BBR, and 3% slower in the warm closes.** That is less than the spread of either, and the two clusters had other placements and other false verdicts. It stays because of the half-minute stalls with BBR on one machine.
+No fault ran with BBR here.
+
+### The losses
+
+| Fault | Time / p99 | The preceding close | Ratios | Slowest write |
+|---|---|---|---|---|
+| A rack loses power and its disks | 14.5 / 10.1 | 10.3 / 7.5 | 1.41, 1.35 | 9.2 |
+| It loses power again, 24 minutes later | 14.3 / 10.7 | 11.1 / 5.9 | 1.29, **1.81** | 7.2 |
+| A machine loses power | 11.7 / 8.4 | 9.5 / 6.3 | 1.23, 1.33 | 6.8 |
+| A machine is cut off | 11.6 / 8.4 | 16.8 / 12.5, after the rack's return | 1.13, 1.12 against the first row's baseline | 7.3 |
+| The rack is missing, before its repair | 15.4 / 8.1 | | 1.50, 1.08 against the same | 2.1 |
+| Two closes during the repair | 12.7 / 8.7, 10.5 / 6.4 | | 1.23 and 1.02 times the time, against the same | 2.7 |
+
+No single query held up a close any more: the last ten ended within 0.7 s. The rule of 4fc5cff8 repeated four attempts in three of these losses. No healthy worker was marked dead during a loss.
+
+### The returns
+
+| Return | The close began after (s) | Time / p99 | Longest query | Before |
+|---|---|---|---|---|
+| A machine restarts after its power loss | 11 | 13.2 / 6.6 | 11.9 | |
+| The rack restarts with empty disks | 19 | 23.3 / 15.1, and 16.9 and 16.8 s for the next two | 16.9 | 32.0 / 12.7 |
+| A machine was cut off for 26 s | 9 | 13.3 / 9.5 | 11.7, and **63 for a write** | 21.3 and 21.8 s |
+
+After the two restarts, no attempt failed on a connection between workers, against 30 in the earlier run. 64 attempts did lose a coordinator's connection 43 s after the machine's restart, which was not examined. The leader changed at both restarts.
+
+After the partition, 75 attempts failed on old connections within 16 s, and two workers of that machine were marked dead for a moment, when their connections to the leader closed.
+
+The `MERGE` began 5 s after that partition had ended. Its attempt failed when a worker of the returned machine had received no keep-alive from one peer for 60 s, and the next attempt took 0.3 s. The probable cause, from reading the code:
+the peer sent its end marker on a connection that only it still had open. It then had no open stream to that worker, so it sent no keep-alive. It did not answer the inquiries either, because a worker answers only when its whole query has exited, and its later stages
+waited for that very consumer. The answer should depend on the streams to the asking worker instead. That is not built, and has no test.
+
+### All ten racks restart
+
+They took **341 s**, and 18 to 69 s each. A rack's workers exited 10 to 43 s after SIGTERM, registered up to 10 s later, and were in sync after another 2 to 19 s. No statement failed.
+
+The seven closes meanwhile took 10.1, 23.4, 38.3, 41.2, 28.2, 38.8 and 32.8 s, against 11.0 s before. **That is up to 3.7 times, so the target of 1.5 is still missed,** and the fault in leveling was not the cause. The p99 was up to 37.1 s, and the slowest write 27.7 s. The next close took
+19.2 s, and the one after it 11.1 s. Admission waits of up to 36 s make up most of that. The workers' logs of this part were not fetched.
+
+### Verdicts without a fault
+
+**The verdict on slow links fires on these machines,** mostly on the same few hosts, and once on six hosts in 3 s. Their network runs through tunnels that need their cores, so a starved host probably has a low rate indeed. The managers were
+restarted with a switch that ignores the reports, and the closes ran in blocks, beside writers.
+
+| Verdict | Time (s) | p99 (s) | Closes with the verdict |
+|---|---|---|---|
+| Off | 10.8, 9.8, 9.6, 9.9 | 6.9, 6.1, 5.9, 6.3 | |
+| On | 8.2, 8.7, 9.3, 10.0, 10.7 | 5.0, 5.1, 6.0, 5.4, 7.2 | The last two |
+| Off | 11.2, 13.2, 11.7, 8.9 | 8.0, 9.8, 7.6, 6.3 | |
+| On | 9.7, 11.1 | 6.3, 5.9 | Both |
+
+The medians are 9.7 / 5.9 s with it and 10.4 / 6.6 s without, so no cost shows, and no gain is proved. The switch left one new behavior on: a host that is degraded for packet loss and has a low rate also has its attempts repeated, 13 to 86 in five of those eight closes.
+The verdict may have cost time in the close before the repair and in the second loss of the rack, where it repeated 159 and 170 attempts.
+
+**Links still count as down without a fault,** in about two closes of three, and repeat 5 to 280 attempts. Most of these verdicts come 1 to 2 s after the close begins, and name one worker, not a host. That points to a pause of one process in the first burst rather than
+a starved machine. It happened with BBR and Reno alike.

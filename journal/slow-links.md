@@ -32,7 +32,7 @@ All runs are on 8 cores that other work shared, with load averages of 60 to 110 
 | All workers of the host ask for repetitions, not only those with a backlog of 0.5 s | 4.5, 4.7, 4.5, 4.5, 4.8, 4.6, 4.4, 4.8 | 1.08, 0.99, 0.93, 0.98, 1.14, 1.18, 1.15, 1.02 |
 
 Before the last change, the slowest queries were those that had stayed on a worker with a short backlog, which still needed 2 s on that link.
-The verdict was not measured without the new order. The first attempt failed 0.6 to 1.7 s after the fault, and about half of the running attempts were repeated. No close without a fault had a verdict.
+The verdict was not measured without the new order. The first attempt failed 0.6 to 1.7 s after the fault, and about half of the running attempts were repeated. No close without a fault had a verdict here, but [on 400 virtual machines](faults-on-400-workers.md#verdicts-without-a-fault) many did.
 
 ## Open
 
