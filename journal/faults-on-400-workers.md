@@ -159,5 +159,5 @@ restarted with a switch that ignores the reports, and the closes ran in blocks, 
 The medians are 9.7 / 5.9 s with it and 10.4 / 6.6 s without, so no cost shows, and no gain is proved. The switch left one new behavior on: a host that is degraded for packet loss and has a low rate also has its attempts repeated, 13 to 86 in five of those eight closes.
 The verdict may have cost time in the close before the repair and in the second loss of the rack, where it repeated 159 and 170 attempts.
 
-**Links still count as down without a fault,** in about two closes of three, and repeat 5 to 280 attempts. Most of these verdicts come 1 to 2 s after the close begins, and name one worker, not a host. That points to a pause of one process in the first burst rather than
+**Links still count as down without a fault,** in 20 of 33 closes, and repeat up to 359 attempts. Most of these verdicts come 1 to 2 s after the close begins, and name one worker, not a host. That points to a pause of one process in the first burst rather than
 a starved machine. It happened with BBR and Reno alike.
