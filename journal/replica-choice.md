@@ -76,6 +76,27 @@ reproduced it once it had a verdict.
 With all changes, and without the [storm of probes](retry-collapse.md#later-findings) (611f4505), three warm closes took 11.2, 11.0 and 9.3 s, in turns with 0.5.0's 17.9, 21.3 and 13.8 s. The mean worker was runnable for 59 to 65% of
 the close, and the busiest of those that the reports list for 84 to 88%, against 42 and 93% in the first run. The machines' noise varied between the runs, and other changes landed meanwhile, so this is not the gain of one change.
 
+## The spread of the model's runs
+
+`SlowWorkerTest` compared one run with a slow worker to one without, with a limit of 1.5 times, and failed in a full test run with a p99 of 20.0 against 12.6 s. The suspects were 9436754d and 9ce1486a, which changed the scheduler.
+The tail is older than both: on 24 workers, that test failed in 14 of 150 runs before them and in 8 of 150 after them. Cells are the median, the 90th percentile and the maximum of the ratio.
+
+| Workers | Build | Runs | Duration | p99 | Either is 1.5 or more |
+|---|---|---|---|---|---|
+| 24 | c3df5c3b, before both | 150 | 1.09, 1.46, 2.64 | 1.06, 1.29, 2.83 | 14 |
+| 24 | c0f6e4fe, with both | 150 | 1.09, 1.39, 2.39 | 1.05, 1.23, 2.56 | 8 |
+| 24 | Without slowdowns | 20 | 1.72, 2.58, 3.13 | 1.77, 2.68, 3.28 | 16 |
+| 24 | Without shared loads | 20 | 1.17, 1.89, 2.04 | 1.08, 1.89, 1.95 | 2 |
+| 24 | Without reviews | 20 | 1.15, 1.72, 2.00 | 1.16, 1.80, 1.99 | 4 |
+| 24 | Without all three | 25 | 2.71, 3.82, 4.40 | 3.09, 4.18, 5.07 | 25 |
+| 400 | c0f6e4fe | 15 | 1.04, 1.08, 1.09 | 1.10, 1.17, 1.20 | 0 |
+
+On 24 workers the limit is now 1.4, which 12 of the 150 runs exceed, and the test repeats the run until one outcome leads by four. That bounds the median, and by calculation fails about once in 10,000 times.
+It takes about five runs, and 3.8 s of CPU time instead of 1.4 s. The case with 400 workers is unchanged, and takes 8 s. A fixed seed needs a change to `ExecutionTarget`, and any change of the planner would draw again from the same tail.
+
+The new test passed 30 of 30 times. It failed 5 of 5 times without all three mechanisms, and 8 of 8 times without slowdowns. Like the old one, it rarely notices the loss of only the shared loads (0 of 8) or only the reviews (1 of 8).
+It does not bound the tail, whose cause was not examined.
+
 ## Wrong guesses
 
 - **A model with the real planner finds what matters.** It had neither verdicts nor a slow clock, and both decided the real run.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,20 +17,28 @@ class SlowWorkerTest {
     /** Compilers, collections and the network take the rest of a core. */
     private static final double NORMAL_SLOWDOWN = 1.8;
 
-    /** Plans are random, and the ratios reach 1.25. Without slowdowns, shared loads and reviews, those of the p99 exceed 2. */
-    private static final double MAX_RATIO = 1.5;
-
     @AutoClose
     private final Planner planner = new Planner();
 
+    /**
+     * Plans are random, and on 24 workers one run in twelve exceeds {@code maxRatio}. The model therefore runs until the runs on one side of
+     * the limit outnumber the others by {@code margin}. Without slowdowns, shared loads and reviews, the ratios are about 3 there.
+     */
     @ParameterizedTest(name = "workers={0} slowdown={4}")
     @CsvSource(textBlock = """
-            # workers, scale, coordinators, slow workers, their slowdown
-            24,        1,     2,            1,            5
-            400,       4,     50,           8,            2.5
+            # workers, scale, coordinators, slow workers, their slowdown, maximum ratio, margin
+            24,        1,     2,            1,            5,              1.4,           4
+            400,       4,     50,           8,            2.5,            1.5,           1
             """)
     void movesWorkAwayFromASlowMachine(
-            int workerCount, double scale, int coordinatorCount, int slowCount, double slowdown) throws IOException {
+            int workerCount,
+            double scale,
+            int coordinatorCount,
+            int slowCount,
+            double slowdown,
+            double maxRatio,
+            int margin)
+            throws IOException {
         FakeCatalog catalog = FullClose.createCatalog(workerCount, scale, /* spreadsHotKeys= */ true);
         RackLayout.placeTables(catalog, catalog.listTables(), /* rackCount= */ 3, RackLayout.History.NEW);
         ListMultimap<String, BoundQuery> statements = ArrayListMultimap.create();
@@ -39,9 +49,17 @@ class SlowWorkerTest {
         CloseModel.Result baseline = new CloseModel(catalog, statements, slowdowns, coordinatorCount).runClose();
         Arrays.fill(slowdowns, 0, slowCount, slowdown * NORMAL_SLOWDOWN);
 
-        CloseModel.Result result = new CloseModel(catalog, statements, slowdowns, coordinatorCount).runClose();
+        List<CloseModel.Result> passedRuns = new ArrayList<>();
+        List<CloseModel.Result> failedRuns = new ArrayList<>();
+        while (Math.abs(passedRuns.size() - failedRuns.size()) < margin) {
+            CloseModel.Result result = new CloseModel(catalog, statements, slowdowns, coordinatorCount).runClose();
+            boolean isWithinLimit =
+                    result.duration() < maxRatio * baseline.duration() && result.p99() < maxRatio * baseline.p99();
+            (isWithinLimit ? passedRuns : failedRuns).add(result);
+        }
 
-        assertThat(result.duration()).as("duration").isLessThan(MAX_RATIO * baseline.duration());
-        assertThat(result.p99()).as("p99").isLessThan(MAX_RATIO * baseline.p99());
+        assertThat(failedRuns)
+                .as("runs above %s times the baseline %s", maxRatio, baseline)
+                .hasSizeLessThan(passedRuns.size());
     }
 }
