@@ -2,12 +2,16 @@ package gangway.tests.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -25,6 +29,7 @@ class ReleasedFormatTest {
     @ParameterizedTest
     @MethodSource("listArchives")
     void opensTheClusterAndBackupOfARelease(ReleaseArchive archive) throws Exception {
+        Instant startTime = Instant.now();
         try (TestCluster cluster = startCluster()) {
             archive.extractMembers(cluster, List.of("backup"));
             SampleDatabase.runCommand(
@@ -40,6 +45,9 @@ class ReleasedFormatTest {
                 cluster.deleteNodeData(node);
             }
             archive.extractMembers(cluster, STATEFUL_NODES);
+            Instant archiveTime = Files.getLastModifiedTime(
+                            Path.of(cluster.getNode("worker-0").dataDirectory()))
+                    .toInstant();
             // The archived manager listened on another port.
             LocalNode manager = cluster.getNode("manager-0");
             GangwayCommand.runGangway(
@@ -52,7 +60,12 @@ class ReleasedFormatTest {
                     .requireSuccess();
             cluster.startCluster();
             SampleDatabase.assertComplete(cluster);
-            assertHistoryStartsAtTheUpgrade(cluster);
+            if (archive.name().matches("0\\.[1-5]\\..*")) {
+                assertHistoryStartsAtTheUpgrade(cluster);
+            } else {
+                assumeTrue(archiveTime.isBefore(startTime), "the clock is earlier than the archive");
+                assertHistoryIncludesTime(cluster, startTime);
+            }
         }
     }
 
@@ -89,6 +102,17 @@ class ReleasedFormatTest {
         assertThatExceptionOfType(SQLException.class)
                 .isThrownBy(() -> cluster.queryRows(sql + " - INTERVAL '1 hour'"))
                 .returns("72000", SQLException::getSQLState);
+    }
+
+    /** Since 0.6.0, an archive has commit times, so a time before the upgrade is readable. */
+    private static void assertHistoryIncludesTime(TestCluster cluster, Instant time) throws SQLException {
+        List<String> rows = cluster.queryRows("TABLE ledger.entries");
+        cluster.executeSql("DELETE FROM ledger.entries");
+
+        assertThat(cluster.queryRows(
+                        "SELECT * FROM ledger.entries FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s'".formatted(time)))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(rows);
     }
 
     private static TestCluster startCluster() throws IOException {

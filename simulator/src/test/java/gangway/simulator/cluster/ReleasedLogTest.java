@@ -52,13 +52,16 @@ final class ReleasedLogTest {
             List<RecordedLog> logs = CODEC.decode(input.readAllBytes()).logs();
             assertThat(logs).isNotEmpty();
             for (RecordedLog log : logs) {
+                // The hash covers one entry, so it is compared without the added one. It is 0 up to release 0.5.0.
+                assertThat(replayLog(log.entries()).finalState().stateHash())
+                        .isEqualTo(log.finalState().stateHash());
                 ClusterSnapshot replayed = replayWithLastPass(log);
                 assertThat(replayed.stateIndex()).isEqualTo(log.finalState().stateIndex() + 1);
                 assertThat(replayed)
                         .usingRecursiveComparison()
                         .ignoringFieldsMatchingRegexes(
                                 ".*\\.(message|hint|error\\.kind|blockedReason|writes\\.summaries)")
-                        .ignoringFields("stateIndex")
+                        .ignoringFields("stateIndex", "stateHash")
                         .ignoringFieldsMatchingRegexes(POLICY_FIELDS)
                         .isEqualTo(log.finalState());
             }
