@@ -213,3 +213,17 @@ These shared 8 cores with other work, on commits from 1afabeb1 to 4048a78b. No r
 | `snapshot-close --feed-rate 20000` at scale 0.25 | Passed, with 0.97 times the time and 1.04 times the p99 |
 | `snapshot-close` at scale 1, stopped after two of its three losses | All 42,000 answers and all totals were right. Six busy cores gave the feed 21,000 to 50,000 rows a second, up to 48 s late. |
 | A model of four keyed tables on 20 workers, with 2,700 writes of seven kinds, 117 layout changes, 86 restores and past lookups, beside a fair team, while a worker and each manager were killed and a worker was drained | No difference and no error |
+
+### The last runs
+
+All scenarios ran once at 7028da05, about ten at a time on 32 cores. [Benchmarks](../docs/benchmarks.md#faults) has the results. `random` had 281 faults instead of its default of 500, and
+a second `object-storage` of 90 faults was stopped without a verdict, both for lack of time. The simulator's seeds start at 1115560000 and at -1115560000. Three runs failed, and none was repeated.
+
+| Run and seed | Report | Cause |
+|---|---|---|
+| `layout --workers 12 --faults 30 --cached-results`, 1799588337751 | P3: `ALTER TICKET` confirmed the priority `normal`, and the ticket finished as `urgent`. | Not proven, and not fixed. It came 1.7 s after a coordinator's pause of 70 s. `TicketChanges.setPriority` sends its command, reads the ticket, and takes one that is still queued with another priority for the result of a later change. A command that was dropped with the lease looks the same. The command needs a reply of its own. |
+| `soak`, 1799586733793 | P5: one ticket took 78.7 s. | It was a `batch` ticket of the `fair` team, from the run's first seconds, while ten clusters started. The team got one grant in 1.6 s, and 33 later tickets went first. It was admitted 17 grants after the previous oldest ticket, as the fair order's third rule says. That is within the proven bound, but above the harness's 60 s. After the first 3 minutes, that team's longest request took 43 s. |
+| `congestion`, 1799588053980 | `CUT_OFF`: a p99 of 6.37 s against 4.24 s, which is 1.502 times. | The known cost of a host's loss on saturated links. |
+
+In `snapshot-close`, closes without a fault took 48, 81 and 57 s, so the machine's noise exceeds the cost of a loss. One warm-up close of `rack-peak` repeated 251 attempts without an injected fault; the leader
+avoided a worker for its links at that time. In `combined`, the two placements took 49 and 127 s.
