@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Authorizes and applies {@code ALTER TICKET} and its HTTP counterpart. Like a cancellation, it is no part of a transaction. */
 public record TicketChanges(ControlPlane controlPlane, Identity identity, ReplyAwaiter awaiter) {
+    private static final int MAX_PRIORITY_ATTEMPT_COUNT = 3;
+
     /** Waits for the managers, with the timeout and cancellation of the caller's interface. */
     public interface ReplyAwaiter {
         <T> T awaitReply(CompletableFuture<T> reply);
@@ -48,13 +50,19 @@ public record TicketChanges(ControlPlane controlPlane, Identity identity, ReplyA
             throw new SqlException(refusal);
         }
         requireQueued(ticket);
-        controlPlane.sendCommand(new Command.SetPriority(ticketId, priority));
-        var _ = awaiter.awaitReply(controlPlane.synchronizeCatalog());
-        Ticket changed = readTicket(ticketId);
-        // A ticket that is still queued with another priority has had a later change.
-        if (changed.priority() != priority) {
+        // The command has no reply. It may be dropped with the coordinator's lease, or overwritten by a concurrent one.
+        for (int attempt = 0; attempt < MAX_PRIORITY_ATTEMPT_COUNT; attempt++) {
+            controlPlane.sendCommand(new Command.SetPriority(ticketId, priority));
+            var _ = awaiter.awaitReply(controlPlane.synchronizeCatalog());
+            Ticket changed = readTicket(ticketId);
+            if (changed.priority() == priority) {
+                return;
+            }
             requireQueued(changed);
         }
+        throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "cannot change the priority of ticket %s because of concurrent changes".formatted(ticketId));
     }
 
     private static void requireQueued(Ticket ticket) {
