@@ -114,6 +114,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Time the expressions that finance analysts write, and fix the worst first](finance-expressions.md)
 - [Speed up long CASE forms, band joins and conditional sums](wide-statements.md)
 - [Search for cliffs in statements of another schema](wide-statements-second-pass.md)
+- [Search a third schema for slow statements](wide-statements-third-pass.md)
 - [Try to halve the workers' CPU time, and remove the slow paths of ordinary SQL](engine-second-pass.md)
 - [Do less in the close's largest templates, and what stands in the way](engine-third-pass.md)
 - [Prove keys unique by their hashes](unique-keys.md)
@@ -151,12 +152,14 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Predict the close on 400 and 1,000 servers](scale-out-model.md)
 - [Remove the work that only a wide shuffle has](wide-shuffles.md)
 - [Shorten the first close on one-core workers](cold-starts.md)
+- [Compile in idle time on one-core workers](idle-time-compilation.md)
 
 ## Measurements and reviews
 
 - [The baseline](baseline.md)
 - [Measurements of release 0.2.0](benchmarks-0.2.0.md)
 - [Measurements of release 0.3.0](benchmarks-0.3.0.md)
+- [Figures that release 0.6.0 replaced](benchmarks-before-0.6.0.md)
 - [Check the engine on a close that was not tuned](held-out-close.md)
 - [Check the promises on real processes](fault-harness.md)
 - [Audit of the promises](promise-audit.md)

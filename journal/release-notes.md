@@ -27,12 +27,15 @@ The [changelog](../CHANGELOG.md) has their required actions and incompatible cha
 - Shuffles send fewer bytes: semi and anti joins move only keys, a large top-N first agrees on a bound, and pages between hosts are compressed.
 - Ranks, running totals, `lag`, `lead` and exact percentiles of one huge partition run on many workers.
 - Joins on a band or a quotient, joins on ids that follow the row order, a `CASE` of many constants, and `count(DISTINCT)` of long strings are faster.
+- Sums of `greatest`, `least` and `abs`, joins on inequalities, and `min` and `max` of text need less CPU time.
+- A small write gets the CPU like a short query, so a feed keeps its rate during a close. One-core workers compile in idle time.
 - Coordinators correct their estimates by each team's recent runs, and choose replicas shortly before admission.
 
 ### Failures
 
 - Retries no longer amplify congestion. A window bounds the pages in flight, and heartbeats pass them.
 - Plans avoid a host or rack that is silent, slow or loses packets, and repair yields to running queries.
+- A host with a slow link is avoided. Connections between nodes use Reno where the host's default is BBR.
 - A `COPY` of any size is repeated after a fault.
 - With one of three managers down, a planned restart of another no longer waits for the third.
 - A stopping coordinator delivers the responses of finished statements.
