@@ -221,7 +221,7 @@ a second `object-storage` of 90 faults was stopped without a verdict, both for l
 
 | Run and seed | Report | Cause |
 |---|---|---|
-| `layout --workers 12 --faults 30 --cached-results`, 1799588337751 | P3: `ALTER TICKET` confirmed the priority `normal`, and the ticket finished as `urgent`. | The cause is not proven. It came 1.7 s after a coordinator's pause of 70 s. `TicketChanges.setPriority` sent its command, read the ticket, and took one that was still queued with another priority for the result of a later change. A command that was dropped with the lease looks the same. After these runs it was changed to send the command again, and to succeed only once it has read the new priority. No test drops that command. |
+| `layout --workers 12 --faults 30 --cached-results`, 1799588337751 | P3: `ALTER TICKET` confirmed the priority `normal`, and the ticket finished as `urgent`. | The cause is not proven. It came 1.7 s after a coordinator's pause of 70 s. `TicketChanges.setPriority` sent its command, read the ticket, and took one that was still queued with another priority for the result of a later change. A command that was dropped with the lease looks the same. After these runs it was changed to send the command again, and to succeed only once it has read the new priority. The same seed then had no violation, which proves little for a race. No test drops that command. |
 | `soak`, 1799586733793 | P5: one ticket took 78.7 s. | It was a `batch` ticket of the `fair` team, from the run's first seconds, while ten clusters started. The team got one grant in 1.6 s, and 33 later tickets went first. It was admitted 17 grants after the previous oldest ticket, as the fair order's third rule says. That is within the proven bound, but above the harness's 60 s. After the first 3 minutes, that team's longest request took 43 s. |
 | `congestion`, 1799588053980 | `CUT_OFF`: a p99 of 6.37 s against 4.24 s, which is 1.502 times. | The known cost of a host's loss on saturated links. |
 
