@@ -4,7 +4,7 @@
 
   <groupId>gangway</groupId>
   <artifactId>gangway</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A distributed SQL executor with all-or-nothing thread reservation.</description>
 

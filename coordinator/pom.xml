@@ -4,7 +4,7 @@
   <parent>
     <groupId>gangway</groupId>
     <artifactId>gangway</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>gangway-coordinator</artifactId>

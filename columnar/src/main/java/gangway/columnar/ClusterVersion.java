@@ -12,7 +12,7 @@ public final class ClusterVersion {
     public static final int FIRST = 1;
 
     /** The versions at which this release can be a member of a cluster. It reads the stored data of earlier ones too. */
-    public static final Range SUPPORTED = new Range(FIRST, FIRST);
+    public static final Range SUPPORTED = new Range(FIRST, 2);
 
     private static final AtomicInteger ACTIVE = new AtomicInteger(SUPPORTED.oldest());
 
