@@ -206,8 +206,7 @@ public final class RequestRegistry {
                 throw new SqlException(key.createAlreadyCommittedError());
             }
         }
-        TeamRequests team = requestsByTeam.get(request.team());
-        if ((team == null ? 0 : team.committedBytes) + estimateBytes(request, null) > MAX_COMMITTED_BYTES_PER_TEAM) {
+        if (getCommittedBytes(request.team()) + estimateBytes(request, null) > MAX_COMMITTED_BYTES_PER_TEAM) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "the request ids that team \"%s\" has committed in the last %s hours exceed its %s MiB"
@@ -265,6 +264,22 @@ public final class RequestRegistry {
                         commit.ticket() == null ? null : commit.ticket().toPrivileged()));
             }
         }
+    }
+
+    /**
+     * Returns an upper estimate of the heap that the committed request ids take. It is equal on all managers, and costs one
+     * addition per team. {@link #checkCommit} bounds it.
+     */
+    long getCommittedBytes() {
+        return requestsByTeam.values().stream()
+                .mapToLong(team -> team.committedBytes)
+                .sum();
+    }
+
+    /** Returns the part of {@link #getCommittedBytes()} that {@code teamName} holds. */
+    long getCommittedBytes(String teamName) {
+        TeamRequests team = requestsByTeam.get(teamName);
+        return team == null ? 0 : team.committedBytes;
     }
 
     /** Returns the finished tickets of which this registry has a copy. */
