@@ -2,6 +2,7 @@ package gangway.control;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
@@ -59,12 +60,25 @@ final class ControlFixture {
     }
 
     ControlFixture(int workerCount, int threadCapacity, int coreCount) {
+        this(workerCount, threadCapacity, coreCount, /* isAtNewestVersion= */ false);
+    }
+
+    private ControlFixture(int workerCount, int threadCapacity, int coreCount, boolean isAtNewestVersion) {
+        if (isAtNewestVersion) {
+            ClusterVersion.activate(ClusterVersion.SUPPORTED.newest());
+            manager.foundAtNewestVersion();
+        }
         manager.onLeadershipGained(1, nowMillis);
         for (int index = 0; index < workerCount; index++) {
             workers.add(
                     new WorkerIdentity("worker-" + index, index, "worker-" + index, "host", threadCapacity, coreCount));
         }
         advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+    }
+
+    /** Creates a cluster at the newest cluster version. The constructors create one at the oldest. */
+    static ControlFixture createAtNewestVersion(int workerCount, int threadCapacity) {
+        return new ControlFixture(workerCount, threadCapacity, threadCapacity, /* isAtNewestVersion= */ true);
     }
 
     static QueryRequest createRequest(String team, String requestId, boolean isWrite, boolean isDetached) {

@@ -3,6 +3,7 @@ package gangway.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -130,6 +131,10 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     void drainCoordinator() {
         performEffects(getController().sendCommand(new Command.DrainCoordinator(name)));
+    }
+
+    void finalizeUpgrade() {
+        performEffects(getController().sendCommand(new Command.FinalizeUpgrade(ClusterVersion.SUPPORTED.newest())));
     }
 
     void eraseTicket(long ticketId) {

@@ -40,6 +40,9 @@ final class SimulatedManager extends SimulatedNode {
     @Override
     void onStart() {
         controller = new ManagerController(name, this::onWarning, Runnable::run);
+        if (!simulation.isUpgrade) {
+            controller.foundAtNewestVersion();
+        }
         appliedCount = 0;
         leaderTerm = 0;
         hasEntryInFlight = false;

@@ -1,6 +1,7 @@
 package gangway.simulator.cluster;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.ticket.Ticket;
 import java.util.ArrayList;
@@ -23,9 +24,13 @@ public final class Simulation {
     private static final long PROGRESS_TIMEOUT_MILLIS = 90_000;
 
     private static final long POLL_INTERVAL_MILLIS = 500;
+    private static final int UPGRADE_SEED_INTERVAL = 4;
 
     final EventLoop loop;
     final Scenario scenario;
+    /** Whether the cluster starts at the oldest supported version, and finalizes the upgrade amid the faults. */
+    final boolean isUpgrade;
+
     final Network network;
     final ConsensusLog log;
     final LedgerChecker ledgerChecker;
@@ -41,11 +46,17 @@ public final class Simulation {
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     private int pendingRecoveryCount;
 
+    static {
+        // The encoder's gate belongs to the process. The controllers take each run's version from its log.
+        ClusterVersion.activate(ClusterVersion.SUPPORTED.newest());
+    }
+
     /** Creates the run of {@code seed}, which has layout changes if it is negative. {@code tracer} receives a line for each message, commit and fault. */
     public Simulation(long seed, @Nullable Consumer<String> tracer) {
         this.tracer = tracer;
         loop = new EventLoop(seed);
         scenario = Scenario.drawScenario(loop, /* changesLayout= */ seed < 0);
+        isUpgrade = seed % UPGRADE_SEED_INTERVAL == 0;
         network = new Network(this);
         log = new ConsensusLog(this);
         ledgerChecker = new LedgerChecker(this);
@@ -69,6 +80,9 @@ public final class Simulation {
         network.setFaultsEnabled(true);
         scheduleArrivals(loop.random.nextLong(100, 800), workload::runOperation);
         scheduleArrivals(loop.random.nextLong(500, 4_000), new FaultInjector(this)::injectFault);
+        if (isUpgrade) {
+            loop.scheduleTask(loop.random.nextLong(scenario.faultDurationMillis()), workload::finalizeUpgrade);
+        }
         loop.runFor(scenario.faultDurationMillis());
         network.setFaultsEnabled(false);
         while (pendingRecoveryCount > 0) {

@@ -108,6 +108,13 @@ final class Workload {
         }
     }
 
+    void finalizeUpgrade() {
+        SimulatedCoordinator coordinator = loop.drawElement(simulation.coordinators);
+        if (coordinator.isRunning()) {
+            coordinator.finalizeUpgrade();
+        }
+    }
+
     void resumeTeams() {
         for (Team team : simulation.getCatalog().teams().values()) {
             if (team.isPaused()) {
