@@ -25,6 +25,7 @@ final class RecordingResolver implements RelationResolver {
     private final Map<QualifiedName, Optional<Relation>> relations = new HashMap<>();
 
     private final Map<QualifiedName, List<ViewDefinition>> functions = new HashMap<>();
+    private final Map<Relation, Optional<ViewDefinition>> materializedQueries = new HashMap<>();
     private final Map<PastLookup, Optional<PastTable>> pastTables = new LinkedHashMap<>();
     private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
 
@@ -39,6 +40,7 @@ final class RecordingResolver implements RelationResolver {
             Map<String, Boolean> schemas,
             Map<QualifiedName, Optional<Relation>> relations,
             Map<QualifiedName, List<ViewDefinition>> functions,
+            Map<Relation, Optional<ViewDefinition>> materializedQueries,
             Set<Optional<ReadPoint>> defaultPoints,
             Map<PastLookup, Optional<PastTable>> pastTables) {
         boolean areRepeatable(RelationResolver resolver) {
@@ -51,6 +53,10 @@ final class RecordingResolver implements RelationResolver {
                             .allMatch(lookup -> resolver.hasSchema(lookup.getKey()) == lookup.getValue())
                     && (functions.isEmpty()
                             || functions.equals(Maps.toMap(functions.keySet(), resolver::listFunctions)))
+                    && (materializedQueries.isEmpty()
+                            || materializedQueries.equals(Maps.toMap(
+                                    materializedQueries.keySet(),
+                                    table -> Optional.ofNullable(resolver.findMaterializedQuery(table)))))
                     && (defaultPoints.isEmpty()
                             || defaultPoints.contains(Optional.ofNullable(resolver.findDefaultPoint())))
                     && (pastTables.isEmpty() || arePastTablesRepeatable(resolver));
@@ -78,6 +84,7 @@ final class RecordingResolver implements RelationResolver {
                 Map.copyOf(schemas),
                 Map.copyOf(relations),
                 Map.copyOf(functions),
+                Map.copyOf(materializedQueries),
                 Set.copyOf(defaultPoints),
                 ImmutableMap.copyOf(pastTables));
     }
@@ -97,6 +104,13 @@ final class RecordingResolver implements RelationResolver {
     @Override
     public List<ViewDefinition> listFunctions(QualifiedName name) {
         return functions.computeIfAbsent(name, delegate::listFunctions);
+    }
+
+    @Override
+    public @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
+        return materializedQueries
+                .computeIfAbsent(relation, _ -> Optional.ofNullable(delegate.findMaterializedQuery(relation)))
+                .orElse(null);
     }
 
     @Override

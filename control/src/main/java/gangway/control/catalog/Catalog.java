@@ -320,7 +320,7 @@ public record Catalog(
         return view != null && view.definition().materialization() == null ? view.definition() : findTable(relationId);
     }
 
-    /** Returns the query of {@code relation} if that is the table of a materialized view, and otherwise null. */
+    @Override
     public @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
         View view = relation instanceof TableDefinition table ? views.get(table.id()) : null;
         return view == null ? null : view.definition();

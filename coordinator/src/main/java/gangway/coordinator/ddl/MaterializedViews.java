@@ -6,7 +6,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.User;
-import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
@@ -18,13 +17,12 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.ViewDefinition.Materialization;
-import gangway.sql.analysis.StoredTexts;
 import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Creates and refreshes materialized views. A refresh is a {@code TRUNCATE} and an {@code INSERT} of the transaction. */
+/** Creates and refreshes materialized views. A refresh is a {@code TRUNCATE} and an insertion of the transaction. */
 public record MaterializedViews(SessionState session, QueryRunner queries) {
     /** Returns the command tag. */
     String createView(SchemaStatement.CreateTableAs statement) {
@@ -47,7 +45,7 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
                         definition.withId(table.id()).withMaterialization(getMaterialization(statement.withData())),
                         session.getCatalogView().getAccess().identity().team()));
         return statement.withData()
-                ? "SELECT " + executeAsOwner(table, () -> queries.runWrite(analyzeInsert(table), List.of()))
+                ? "SELECT " + executeAsOwner(table, () -> queries.runWrite(queries.analyzeRefresh(table), List.of()))
                 : "CREATE MATERIALIZED VIEW";
     }
 
@@ -55,12 +53,12 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
         TableDefinition table = requireOwnedView(statement);
         var _ = executeAsOwner(table, () -> {
             removeRows(table, statement.withData());
-            return statement.withData() ? queries.runWrite(analyzeInsert(table), List.of()) : 0L;
+            return statement.withData() ? queries.runWrite(queries.analyzeRefresh(table), List.of()) : 0L;
         });
         return "REFRESH MATERIALIZED VIEW";
     }
 
-    /** Makes {@code current_user} the owning team, so that a view which shows each user other rows gives the same to every refresh. */
+    /** Puts the tickets of {@code action} in the queue of the owning team. */
     private long executeAsOwner(TableDefinition table, Supplier<Long> action) {
         String owner = getOwner(table);
         if (owner.equals(User.ADMINISTRATOR_NAME)) {
@@ -91,7 +89,7 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
             session.getSettingEditor().changeSetting(Setting.ROLE.getSqlName(), owner, /* isLocal= */ true);
         }
         removeRows(table, /* willPopulate= */ true);
-        return analyzeInsert(table);
+        return queries.analyzeRefresh(table);
     }
 
     /** Throws 42809 unless {@code action} leaves the columns of the materialized view {@code relation} to its query. */
@@ -121,18 +119,6 @@ public record MaterializedViews(SessionState session, QueryRunner queries) {
         session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
         session.getTransaction()
                 .addChange(new CatalogChange.AlterView(query.withMaterialization(getMaterialization(willPopulate))));
-    }
-
-    private AnalyzedQuery analyzeInsert(TableDefinition table) {
-        CatalogView view = session.getCatalogView();
-        ViewDefinition query = requireNonNull(view.getCatalog().findMaterializedQuery(table));
-        // It throws for an invalid query, whose unformatted text would resolve in this session's search path.
-        var _ = StoredTexts.deriveQueryTypes(query, view::findRelation);
-        return queries.analyzeMaintenance("INSERT INTO %s %s"
-                .formatted(
-                        Identifiers.quoteName(table.name()),
-                        StoredTexts.formatCurrentQuery(
-                                query, view::findRelation, Identifiers::quoteIfNeeded, _ -> false)));
     }
 
     private static Materialization getMaterialization(boolean isPopulated) {

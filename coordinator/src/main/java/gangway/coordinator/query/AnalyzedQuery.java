@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -8,6 +9,7 @@ import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
@@ -22,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param literalRows if not null, the rows of an {@code INSERT} of which {@code prepared} has only the first
  * @param tableSource not null if this is the {@code INSERT} of a {@code CREATE TABLE AS}
- * @param isMaintenance whether {@code ALTER TABLE}, {@code ANALYZE} or {@code REFRESH} generated it, so that owning a table replaces the privileges on it
  */
 public record AnalyzedQuery(
         String sql,
@@ -30,15 +31,31 @@ public record AnalyzedQuery(
         List<String> searchPath,
         @Nullable LiteralRows literalRows,
         @Nullable TableSource tableSource,
-        boolean isMaintenance) {
+        Purpose purpose) {
     private static final ImmutableSet<QualifiedName> USER_DEPENDENT_RELATIONS = ImmutableSet.of(
             new QualifiedName(AuditSchema.NAME, "tickets"), new QualifiedName(AuditSchema.NAME, "query_history"));
 
     /** The query of a {@code CREATE TABLE AS}, and the result columns from which the table's were derived. */
     public record TableSource(String sql, List<OutputColumn> columns) {}
 
-    public AnalyzedQuery withMaintenance(boolean newIsMaintenance) {
-        return new AnalyzedQuery(sql, prepared, searchPath, literalRows, tableSource, newIsMaintenance);
+    public enum Purpose {
+        /** A user's own statement. */
+        STATEMENT,
+        /** {@code ALTER TABLE} or {@code ANALYZE} generated it, so owning its table replaces the privileges on that table. */
+        MAINTENANCE,
+        /** It inserts the rows of a materialized view, and runs as that view's owner. */
+        REFRESH
+    }
+
+    public AnalyzedQuery withPurpose(Purpose newPurpose) {
+        return new AnalyzedQuery(sql, prepared, searchPath, literalRows, tableSource, newPurpose);
+    }
+
+    /** Returns the view in which this query is analyzed, authorized and evaluated, given that of its session. */
+    public CatalogView selectView(SessionState session, CatalogView sessionView) {
+        return purpose == Purpose.REFRESH
+                ? session.createRefreshView(sessionView, getWriteTarget().table())
+                : sessionView;
     }
 
     PreparedQuery.WriteTarget getWriteTarget() {
@@ -65,23 +82,24 @@ public record AnalyzedQuery(
         return searchPath.equals(resolver.view().getSearchPath()) && prepared.isCurrent(resolver);
     }
 
+    /** {@code view} is the result of {@link #selectView}. */
     public void checkPrivileges(CatalogView view) {
+        checkArgument(view.isOwnerView() == (purpose == Purpose.REFRESH), "view does not suit the purpose %s", purpose);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
-        boolean isRefresh =
-                isMaintenance && target != null && view.getCatalog().findMaterializedQuery(target.table()) != null;
-        AccessControl access =
-                isRefresh ? view.getAccess().createOwnerAccess(getWriteTarget().table()) : view.getAccess();
-        Predicate<Relation> needsPrivileges = relation -> !(isMaintenance
-                && relation instanceof TableDefinition
+        AccessControl access = view.getAccess();
+        // The USING clause of a conversion can read other tables than its target.
+        Predicate<Relation> needsPrivileges = relation -> !(purpose != Purpose.STATEMENT
+                && relation instanceof TableDefinition table
+                && (target == null || table.id() == target.table().id())
                 && view.getCatalog().findRelation(relation.name()) != null
                 && access.isOwner(relation));
         prepared.getReadRelations().stream().filter(needsPrivileges).forEach(access::requireReadable);
-        if (isRefresh) {
+        if (purpose == Purpose.REFRESH) {
             checkRefreshSources(view, access);
         }
         if (target != null) {
             view.requireOutsideSnapshot(target.table());
-            if (!isMaintenance) {
+            if (purpose == Purpose.STATEMENT) {
                 view.requireWritable(target.table());
             }
         }
@@ -109,7 +127,7 @@ public record AnalyzedQuery(
 
     /** Returns the privileges that the commit of a write needs on its table. That of {@code ALTER TABLE} checks the owner instead. */
     public List<Privilege> listWritePrivileges() {
-        return isMaintenance ? List.of() : listActionPrivileges();
+        return purpose == Purpose.STATEMENT ? listActionPrivileges() : List.of();
     }
 
     private List<Privilege> listActionPrivileges() {

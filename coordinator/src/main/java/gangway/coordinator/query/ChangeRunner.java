@@ -90,7 +90,7 @@ record ChangeRunner(SessionState session, TicketClient tickets) {
                 statements.getFirst().sql(),
                 work,
                 input.getTable(),
-                view -> queries.forEach(query -> query.checkPrivileges(view)))) {
+                view -> queries.forEach(query -> query.checkPrivileges(query.selectView(session, view))))) {
             long _ = tickets.awaitWrite(handle, List.copyOf(privileges));
             return input.onlyInserts()
                     ? input.getRows()

@@ -69,6 +69,11 @@ public record PastResolver(
     }
 
     @Override
+    public @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
+        return view.getCatalog().findMaterializedQuery(relation);
+    }
+
+    @Override
     public @Nullable ReadPoint findDefaultPoint() {
         String name = usesSnapshotSetting ? view.findSnapshotName() : null;
         return name == null ? null : new ReadPoint.Snapshot(name, /* isRequired= */ false);

@@ -13,6 +13,7 @@ import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.audit.AuditWriter;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.ReadSet;
+import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionMemory;
@@ -71,7 +72,8 @@ public final class QueryRunner {
     }
 
     public EvaluationContext createContext(CatalogView view) {
-        return new StatementContext(session, directory, view);
+        EvaluationContext context = new StatementContext(session, directory, view);
+        return view.isOwnerView() ? new OwnerContext(session, context, view) : context;
     }
 
     /** Returns the resolver of a statement that is not bound yet. */
@@ -122,7 +124,7 @@ public final class QueryRunner {
             LiteralRows rows = LiteralRows.convertValues(
                     insert, requireNonNull(firstRow.findWriteTarget()).table(), context);
             if (rows != null) {
-                return new AnalyzedQuery(sql, firstRow, searchPath, rows, tableSource, false);
+                return new AnalyzedQuery(sql, firstRow, searchPath, rows, tableSource, AnalyzedQuery.Purpose.STATEMENT);
             }
         }
         return new AnalyzedQuery(
@@ -131,7 +133,7 @@ public final class QueryRunner {
                 searchPath,
                 null,
                 tableSource,
-                false);
+                AnalyzedQuery.Purpose.STATEMENT);
     }
 
     /**
@@ -176,13 +178,14 @@ public final class QueryRunner {
         return bindQuery(invocation.query(), invocation.parameters(), view);
     }
 
-    private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView view) {
+    private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView sessionView) {
+        CatalogView view = query.selectView(session, sessionView);
         EvaluationContext context = createContext(view);
         PastResolver resolver = new PastResolver(session, view, context, parameters);
         AnalyzedQuery currentQuery = query.isCurrent(resolver)
                 ? query
                 : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), query.tableSource(), resolver)
-                        .withMaintenance(query.isMaintenance());
+                        .withPurpose(query.purpose());
         session.getRecorder().noteQuery(view, currentQuery.prepared());
         currentQuery.checkPrivileges(view);
         BoundQuery bound = currentQuery
@@ -277,7 +280,18 @@ public final class QueryRunner {
 
     /** Analyzes a statement that {@code ALTER TABLE} or {@code ANALYZE} runs on a table for its owner. */
     public AnalyzedQuery analyzeMaintenance(String sql) {
-        return analyzeQuery(sql, List.of()).withMaintenance(true);
+        return analyzeQuery(sql, List.of()).withPurpose(AnalyzedQuery.Purpose.MAINTENANCE);
+    }
+
+    /** Analyzes the insertion of the new rows of the materialized view {@code table}, as its owner. */
+    public AnalyzedQuery analyzeRefresh(TableDefinition table) {
+        String sql = "REFRESH MATERIALIZED VIEW " + Identifiers.quoteName(table.name());
+        return analyzeQuery(
+                        sql,
+                        List.of(),
+                        null,
+                        createResolver(session.createRefreshView(session.getCatalogView(), table)))
+                .withPurpose(AnalyzedQuery.Purpose.REFRESH);
     }
 
     public List<List<@Nullable Object>> queryRows(AnalyzedQuery query) {
@@ -314,8 +328,11 @@ public final class QueryRunner {
             insertBuffer.flushRows();
             return runDistributedWrite(invocation);
         }
-        // The statement must wait for the check of its keys.
-        if (target.table().hasEnforcedKey() || query.returnsRows()) {
+        // The statement must wait for the check of its keys. The flush of a buffer would need the INSERT privilege,
+        // which a refresh does not.
+        if (target.table().hasEnforcedKey()
+                || query.returnsRows()
+                || query.purpose() == AnalyzedQuery.Purpose.REFRESH) {
             insertBuffer.flushRows();
             try (SessionMemory.Allocation _ = invocation.reserveInsertMemory(rows)) {
                 return new ChangeRunner(session, tickets).runInsert(invocation, rows);

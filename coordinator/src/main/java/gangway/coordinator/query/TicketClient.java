@@ -101,7 +101,8 @@ final class TicketClient {
         QueryRequest request = session.getRecorder()
                 .describeTicket(
                         createRequest(
-                                invocation.view(),
+                                // The ticket of a refresh belongs to the user who sent it.
+                                invocation.view().isOwnerView() ? session.getCatalogView() : invocation.view(),
                                 invocation.query().sql(),
                                 prepared.getParameterTypes(),
                                 invocation.parameters(),
@@ -179,7 +180,8 @@ final class TicketClient {
                                 settings.getMaxThreadsPerWorker(),
                                 null),
                 catalog -> {
-                    CatalogView view = session.createCatalogView(catalog, settings);
+                    CatalogView view =
+                            invocation.query().selectView(session, session.createCatalogView(catalog, settings));
                     if (!invocation.isCurrent(view)) {
                         return false;
                     }

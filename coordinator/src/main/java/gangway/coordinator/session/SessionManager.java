@@ -123,6 +123,7 @@ public final class SessionManager {
                             /* isWrite= */ true,
                             List.of(),
                             List.of(),
+                            session.getValues(session.getCatalogView().getExplicitSearchPath()),
                             new QuerySpecification.LocalWork(List::of),
                             /* analysisBytes= */ 0,
                             _ -> false);
@@ -155,12 +156,13 @@ public final class SessionManager {
                     target != null,
                     prepared.getColumns(),
                     invocation.describeReadRelations(),
+                    invocation.context().getSession(),
                     invocation.createDetachedWork(settings),
                     prepared.estimateAnalysisBytes(),
                     catalog -> checkQuery(
                             invocation,
                             statement.syntax() instanceof SchemaStatement.CreateTableAs,
-                            session.createCatalogView(catalog, settings)));
+                            invocation.query().selectView(session, session.createCatalogView(catalog, settings))));
         } finally {
             session.endRequest();
             session.getTransaction().releaseMemory();
@@ -224,6 +226,7 @@ public final class SessionManager {
             boolean isWrite,
             List<OutputColumn> columns,
             List<ResultSource.ReadRelation> readRelations,
+            SessionValues values,
             QuerySpecification.Work work,
             long analysisBytes,
             Authorization authorization) {
@@ -232,7 +235,7 @@ public final class SessionManager {
             throw SessionState.createConnectionRequired("a temporary relation");
         }
         session.checkDefinitionLimits();
-        SessionValues values = session.getValues(view.getExplicitSearchPath());
+
         QueryRequest analyzedRequest = request.toDetached()
                 .withWrite(isWrite)
                 .withTimes(values.transactionTimeMicros(), values.statementTimeMicros());

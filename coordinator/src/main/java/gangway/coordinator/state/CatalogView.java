@@ -14,6 +14,7 @@ import gangway.control.catalog.Privilege;
 import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -64,6 +65,29 @@ public final class CatalogView implements RelationResolver {
             }
         }
         searchPath.addAll(explicitSearchPath);
+    }
+
+    /**
+     * Returns this version as the team that owns {@code query} sees it, with the search path of the query's creation. That team has no
+     * user and no temporary relations.
+     *
+     * @param isAdministratorSession if true, the custom settings reach only a query of team {@code admin}
+     */
+    CatalogView createOwnerView(ViewDefinition query, boolean isAdministratorSession) {
+        AccessControl ownerAccess = access.createOwnerAccess(query);
+        Identity owner = ownerAccess.identity();
+        List<String> schemas =
+                query.searchPath().stream().dropWhile(SYSTEM_SCHEMA::equals).toList();
+        return new CatalogView(
+                ownerAccess,
+                virtualTables,
+                TEMPORARY_SCHEMA,
+                settings.createOwnerSettings(owner, schemas, owner.isAdministrator() || !isAdministratorSession));
+    }
+
+    /** Returns whether this view belongs to the owner of a stored query, and not to the user of a session. */
+    public boolean isOwnerView() {
+        return temporarySchema.equals(TEMPORARY_SCHEMA);
     }
 
     public static boolean isTemporarySchema(String schema) {
@@ -145,6 +169,18 @@ public final class CatalogView implements RelationResolver {
     public List<String> getDefaultDistributionKey() {
         Setting setting = Setting.DISTRIBUTED_BY;
         return new SettingValue(setting.getSqlName(), settings.getValue(setting)).parseIdentifiers();
+    }
+
+    public @Nullable String findSetting(String name) {
+        return settings.findValue(name);
+    }
+
+    public String requireSetting(String name) {
+        String value = findSetting(name);
+        if (value == null) {
+            throw Settings.createUnknownNameError(name);
+        }
+        return value;
     }
 
     public boolean checksFunctionBodies() {

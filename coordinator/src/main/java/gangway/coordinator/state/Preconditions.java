@@ -124,6 +124,9 @@ public final class Preconditions {
                 requireRelationOwner(relationId);
                 requireNamedTeam(attributeChange);
             }
+            // Only a refresh empties a materialized view.
+            case CatalogChange.TruncateTable(long tableId)
+            when catalog.views().containsKey(tableId) -> requireRelationOwner(tableId);
             case CatalogChange.TruncateTable(long tableId) -> addPrivileges(tableId, Set.of(Privilege.TRUNCATE));
             case CatalogChange.SetStatistics analysis -> requireRelationOwner(analysis.tableId());
             case CatalogChange.RequestRewrite rewrite -> requireRelationOwner(rewrite.tableId());

@@ -17,6 +17,8 @@ import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.expression.SessionValues;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -170,6 +172,17 @@ public final class SessionState implements StatementRecorder.Source {
         Identity identity = services.authenticator().getIdentity(catalog, login, settings.findRole());
         checkTemporarySchema();
         return new CatalogView(createAccess(identity, catalog), services.virtualTables(), temporarySchema, settings);
+    }
+
+    /** Returns the catalog of {@code view} as the refresh of the materialized view {@code table} sees it. Thread-safe. */
+    public CatalogView createRefreshView(CatalogView view, TableDefinition table) {
+        ViewDefinition query = view.getCatalog().findMaterializedQuery(table);
+        if (query == null || !query.name().equals(table.name())) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "materialized view %s was dropped or renamed concurrently".formatted(table.name()));
+        }
+        return view.createOwnerView(query, login.isAdministrator());
     }
 
     /** Throws 28000 if the user may no longer log in, for a statement that does not read the catalog. */

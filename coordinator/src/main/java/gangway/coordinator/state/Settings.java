@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
@@ -15,6 +16,7 @@ import gangway.control.ticket.PriorityRules;
 import gangway.coordinator.security.Identity;
 import gangway.expression.TextStyle;
 import gangway.plan.catalog.TableDefinition;
+import gangway.sql.syntax.SqlText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,25 @@ public final class Settings {
         values.put(Setting.IS_SUPERUSER.getSqlName(), identity.isAdministrator() ? "on" : "off");
         Map<String, String> startupValues = Map.copyOf(values);
         return new Settings(startupValues, startupValues, startupValues);
+    }
+
+    /**
+     * Returns the settings under which a stored query runs for the team of {@code owner}. They are the defaults and {@code schemas}
+     * as the search path, with this session's time zone, text styles and snapshot, which give no access to anything.
+     */
+    Settings createOwnerSettings(Identity owner, List<String> schemas, boolean keepsCustomValues) {
+        Map<String, String> values =
+                new HashMap<>(Maps.filterKeys(currentValues, name -> switch (Setting.findSetting(name)) {
+                    case null -> keepsCustomValues;
+                    case TIME_ZONE, DATE_STYLE, INTERVAL_STYLE, EXTRA_FLOAT_DIGITS, SNAPSHOT -> true;
+                    default -> false;
+                }));
+        values.put(
+                Setting.SEARCH_PATH.getSqlName(),
+                String.join(", ", Lists.transform(schemas, SqlText::quoteIdentifier)));
+        values.put(Setting.SESSION_AUTHORIZATION.getSqlName(), owner.team());
+        values.put(Setting.IS_SUPERUSER.getSqlName(), owner.isAdministrator() ? "on" : "off");
+        return new Settings(values, values, values);
     }
 
     /** Returns the canonical spelling of {@code name}, or throws 42704 if no setting can have it. */

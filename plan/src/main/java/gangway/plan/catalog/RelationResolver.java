@@ -17,6 +17,11 @@ public interface RelationResolver {
         return List.of();
     }
 
+    /** Returns the query of {@code relation} if that is the table of a materialized view, and otherwise null. */
+    default @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
+        return null;
+    }
+
     /** Returns the point at which tables are read unless the statement names one, or null for the present. */
     default @Nullable ReadPoint findDefaultPoint() {
         return null;

@@ -62,6 +62,9 @@ final class AnalysisContext {
     /** The columns of past tables that views have read so far, and whose types differ from the present ones. */
     int convertedColumnCount;
 
+    /** The number of views whose queries are being bound. */
+    int viewDepth;
+
     boolean hasCompositeValue;
     boolean hasDroppedColumn;
 

@@ -25,6 +25,7 @@ import gangway.sql.syntax.DataStatement.Update;
 import gangway.sql.syntax.NormalizedStatement;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.QueryBody;
+import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class Analyzer {
     private Analyzer() {}
 
     /**
-     * Analyzes a query, {@code INSERT}, {@code UPDATE}, {@code DELETE} or {@code MERGE}.
+     * Analyzes a query, {@code INSERT}, {@code UPDATE}, {@code DELETE} or {@code MERGE}. A {@code REFRESH} gives the insertion
+     * of the materialized view's new rows.
      *
      * @param normalized the normalized form of the same text, to turn its literals into parameters; or null to keep them
      *     as constants
@@ -85,6 +87,9 @@ public final class Analyzer {
                         merge.commonTables(),
                         root,
                         scope -> new MergeAnalyzer(context, scope, merge).analyzeMerge());
+            case SchemaStatement.RefreshMaterializedView refresh ->
+                new WriteAnalyzer(context, root.createBlock(Clause.FROM), refresh.name())
+                        .analyzeRefresh(refresh.name(), relations);
             default -> throw new IllegalArgumentException("statement is not a query or write: " + statement.getClass());
         };
         return completeAnalysis(context, result.rows(), result.returnedNames(), result.write());

@@ -186,7 +186,14 @@ final class CallAnalyzer {
     /** No SQL function has parameter types that a built-in function of its name accepts, so only other calls search the catalog. */
     private Expression resolveCall(String name, FunctionCall call, List<Expression> arguments) {
         try {
-            return assignId(FunctionRegistry.resolveFunction(name, arguments), call);
+            Expression resolved = FunctionRegistry.resolveFunction(name, arguments);
+            if (scope.isStoredText() && resolved instanceof Call builtIn) {
+                StoredCommands.checkCall(
+                        name,
+                        builtIn,
+                        /* isInCalledFunction= */ context.viewDepth == 0 && !context.functionStack.isEmpty());
+            }
+            return assignId(resolved, call);
         } catch (SqlException exception) {
             if (exception.getState() == SqlState.UNDEFINED_FUNCTION) {
                 FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);

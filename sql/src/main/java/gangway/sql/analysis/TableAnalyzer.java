@@ -231,8 +231,22 @@ final class TableAnalyzer {
     }
 
     private RelationRows expandView(ViewDefinition view) {
+        AnalyzedQuery query = analyzeView(view);
+        int number = scope.block().createItemNumber();
+        return new RelationRows(
+                number,
+                new BoundItem.View(number, view, new QueryTree.Input(query.query(), Field.getValues(query.fields()))),
+                Source.readColumns(
+                        scope,
+                        number,
+                        AnalyzedQuery.of(query.query(), query.fields()).fields()));
+    }
+
+    /** Binds the stored query of {@code view}. The fields of the result have the names and types of the view's columns. */
+    AnalyzedQuery analyzeView(ViewDefinition view) {
         int convertedColumnCount = context.convertedColumnCount;
         AnalyzedQuery result;
+        context.viewDepth++;
         try {
             // DDL and pg_get_viewdef analyze a view without reading it.
             ViewDefinition unified = context.references.isRecording()
@@ -245,6 +259,8 @@ final class TableAnalyzer {
             }
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);
+        } finally {
+            context.viewDepth--;
         }
 
         // A cast to the view's types could round the values that a column had before its conversion.
@@ -256,12 +272,7 @@ final class TableAnalyzer {
                                 column.name(),
                                 hasPastTypes ? field.value() : restoreType(field.value(), column.type())))
                 .toList();
-        int number = scope.block().createItemNumber();
-        return new RelationRows(
-                number,
-                new BoundItem.View(number, view, new QueryTree.Input(result.query(), Field.getValues(fields))),
-                Source.readColumns(
-                        scope, number, AnalyzedQuery.of(result.query(), fields).fields()));
+        return new AnalyzedQuery(result.query(), fields);
     }
 
     /** A view keeps its column types, even if the release that created it had other type rules. */

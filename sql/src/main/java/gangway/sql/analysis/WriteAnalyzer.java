@@ -13,7 +13,9 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.ColumnSequence;
+import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.node.PlanNode.TableWrite.Operation;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement.Write;
@@ -38,6 +40,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -112,6 +115,28 @@ final class WriteAnalyzer {
                 rows,
                 new Write(table, Operation.INSERT, actions, false, null, logic.getLogic()),
                 logic.getReturnedNames());
+    }
+
+    /** Binds the insertion of the rows that the stored query of the materialized view {@code name} returns. */
+    Result analyzeRefresh(ObjectName name, RelationResolver relations) {
+        ViewDefinition view = relations.findMaterializedQuery(table);
+        if (view == null) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a materialized view".formatted(name));
+        }
+        RowLogicAnalyzer logic =
+                new RowLogicAnalyzer(context, scope, this, scanTarget(new FromItem.TableReference(name, null)));
+        AnalyzedQuery query = new TableAnalyzer(context, scope).analyzeView(view);
+        view.listReadDependencies().stream()
+                .map(context.relations)
+                .filter(Objects::nonNull)
+                .forEach(context.readRelations::add);
+        List<Expression> values = Streams.zip(
+                        Field.getValues(query.fields()).stream(), table.columns().stream(), WriteAnalyzer::assignValue)
+                .toList();
+        return new Result(
+                new QueryTree.Input(query.query(), values),
+                new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false, null, logic.getLogic()),
+                List.of());
     }
 
     private QueryTree.Input analyzeInsertedRows(Insert insert, RowLogicAnalyzer logic) {

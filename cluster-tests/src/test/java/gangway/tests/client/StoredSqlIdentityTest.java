@@ -1,0 +1,193 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One team's stored SQL gets nothing from the user whose statement runs it, and no other team can change what it calls. */
+final class StoredSqlIdentityTest extends ClientTestBase {
+    private SqlClient analyst;
+    private SqlClient clerk;
+    private SqlClient seller;
+
+    @BeforeAll
+    static void createTeams() throws SQLException {
+        cluster.executeSql("""
+                CREATE TEAM finance;
+                CREATE TEAM sales;
+                CREATE ROLE payroll;
+                CREATE USER analyst TEAM finance;
+                CREATE USER clerk TEAM finance;
+                CREATE USER seller TEAM sales;
+                GRANT payroll TO clerk;
+                CREATE SCHEMA hr;
+                CREATE TABLE hr.salaries AS SELECT 90000 AS amount;
+                GRANT SELECT ON hr.salaries TO payroll""");
+    }
+
+    @BeforeEach
+    void createSchemas() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA finance AUTHORIZATION finance",
+                "CREATE SCHEMA shared AUTHORIZATION finance",
+                "GRANT USAGE, CREATE ON SCHEMA shared TO sales");
+        analyst = connect(0, "analyst");
+        clerk = connect(1, "clerk");
+        seller = connect(1, "seller");
+        analyst.execute("CREATE TABLE charges AS SELECT 7 AS amount");
+    }
+
+    @AfterEach
+    void dropSchemas() throws SQLException {
+        for (SqlClient user : List.of(analyst, clerk, seller)) {
+            user.close();
+        }
+        client.execute("DROP SCHEMA finance, shared CASCADE");
+    }
+
+    @Test
+    void refreshCannotRegainTheRoleOfAnAdministrator() throws SQLException {
+        analyst.execute(
+                "CREATE FUNCTION reset_role() RETURNS text RETURN ''",
+                "CREATE MATERIALIZED VIEW summary AS SELECT reset_role()",
+                "CREATE OR REPLACE FUNCTION reset_role() RETURNS text RETURN set_config('role', 'none', true)");
+
+        client.assertError("0A000", "REFRESH MATERIALIZED VIEW finance.summary");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "gangway_export_manifest(0)",
+                "pg_catalog.gangway_import_manifest('')",
+                "set_config('role', 'none', true)",
+                "pg_terminate_backend(1)::text",
+                "setval('other_id_seq', 1)::text"
+            })
+    void viewsAndDefaultsCannotRunCommands(String call) {
+        analyst.assertError("0A000", "CREATE VIEW command AS SELECT " + call);
+        analyst.assertError("0A000", "CREATE MATERIALIZED VIEW command AS SELECT %s WITH NO DATA".formatted(call));
+        analyst.assertError("0A000", "CREATE TABLE command (result text DEFAULT %s)".formatted(call));
+        analyst.assertError(
+                "0A000", "CREATE FUNCTION command(result text = %s) RETURNS text RETURN $1".formatted(call));
+    }
+
+    @Test
+    void functionChangesASettingOnlyIfTheStatementCallsIt() throws SQLException {
+        analyst.assertError("0A000", "CREATE FUNCTION export() RETURNS text RETURN gangway_export_manifest(0)");
+        analyst.execute(
+                "CREATE FUNCTION set_period(period text) RETURNS text RETURN set_config('app.period', period, false)",
+                "SELECT set_period('2027-01')",
+                "CREATE FUNCTION get_period() RETURNS text RETURN ''",
+                "CREATE VIEW period AS SELECT get_period()",
+                "CREATE OR REPLACE FUNCTION get_period() RETURNS text RETURN set_period('2027-02')");
+
+        analyst.assertError("0A000", "TABLE period");
+        analyst.assertRows("SHOW app.period", "2027-01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "pg_has_role('payroll', 'member')",
+                "has_table_privilege('hr.salaries', 'select')",
+                "session_user = 'clerk'",
+                "current_setting('session_authorization') = 'clerk'",
+                "gangway_user_key() LIKE '%clerk%'",
+                "EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'salaries')"
+            })
+    void refreshStoresNoRowThatOnlyItsUserSees(String condition) throws Exception {
+        client.execute(
+                "CREATE VIEW shared.filtered AS SELECT * FROM hr.salaries WHERE " + condition,
+                "GRANT SELECT ON shared.filtered TO finance");
+        clerk.assertRows("TABLE shared.filtered", "90000");
+
+        clerk.execute("CREATE MATERIALIZED VIEW copied AS SELECT count(*) FROM shared.filtered");
+        analyst.assertRows("SELECT count FROM copied", "0");
+        clerk.execute("REFRESH MATERIALIZED VIEW copied");
+        analyst.assertRows("SELECT count FROM copied", "0");
+
+        analyst.execute("REFRESH MATERIALIZED VIEW copied WITH NO DATA");
+        String body = "{\"sql\": \"REFRESH MATERIALIZED VIEW copied\"}";
+        assertThat(cluster.sendHttp(0, "clerk", "POST", "/v1/queries", body).statusCode())
+                .isEqualTo(202);
+        analyst.waitForRows("SELECT ispopulated FROM pg_matviews WHERE matviewname = 'copied'", "t");
+        analyst.assertRows("SELECT count FROM copied", "0");
+    }
+
+    @Test
+    void refreshReadsNoStateOfAnAdministratorsSession() throws SQLException {
+        analyst.execute(
+                "CREATE MATERIALIZED VIEW settings AS SELECT session_user, current_setting('is_superuser') AS is_superuser, current_setting('app.key', true) AS key",
+                "CREATE MATERIALIZED VIEW latest AS SELECT lastval() WITH NO DATA");
+        client.execute(
+                "SET app.key = 'secret'",
+                "CREATE TABLE finance.numbered (id serial)",
+                "INSERT INTO finance.numbered DEFAULT VALUES",
+                "REFRESH MATERIALIZED VIEW finance.settings");
+
+        analyst.assertRows("SELECT settings.session_user, is_superuser, key IS NULL FROM settings", "finance|off|t");
+        client.assertError("0A000", "REFRESH MATERIALIZED VIEW finance.latest");
+    }
+
+    @Test
+    void refreshUsesTheTimeZoneAndCustomSettingsOfAMemberOfItsTeam() throws SQLException {
+        analyst.execute("""
+                CREATE MATERIALIZED VIEW settings AS
+                SELECT (timestamptz '2027-01-01 20:00Z')::date, current_setting('app.period') WITH NO DATA""");
+        clerk.execute(
+                "SET TimeZone = 'Asia/Tokyo'", "SET app.period = '2027-01'", "REFRESH MATERIALIZED VIEW settings");
+
+        analyst.assertRows("TABLE settings", "2027-01-02|2027-01");
+    }
+
+    @Test
+    void refreshIgnoresALaterOverload() throws SQLException {
+        analyst.execute(
+                "CREATE FUNCTION shared.half(amount numeric) RETURNS numeric RETURN round(amount / 2, 1)",
+                "CREATE MATERIALIZED VIEW halves AS SELECT shared.half(amount) FROM charges");
+        seller.execute("CREATE FUNCTION shared.half(integer) RETURNS numeric RETURN 0");
+
+        analyst.execute("REFRESH MATERIALIZED VIEW halves");
+
+        analyst.assertRows("TABLE halves", "3.5");
+    }
+
+    @Test
+    void refreshResolvesAStringBodyInThePathOfItsCreation() throws SQLException {
+        analyst.execute(
+                "CREATE FUNCTION get_amount() RETURNS int LANGUAGE sql AS 'SELECT amount FROM charges'",
+                "CREATE MATERIALIZED VIEW amounts AS SELECT get_amount(), current_schema()",
+                "CREATE TABLE shared.charges AS SELECT 8 AS amount");
+        for (String sql : List.of("SET search_path = shared", "CREATE TEMP TABLE charges AS SELECT 9 AS amount")) {
+            clerk.execute(sql, "REFRESH MATERIALIZED VIEW finance.amounts");
+
+            analyst.assertRows("TABLE amounts", "7|finance");
+        }
+    }
+
+    @Test
+    void refreshNeedsSelectOnItsSourcesAndNoPrivilegeOnItself() throws SQLException {
+        analyst.execute(
+                "CREATE MATERIALIZED VIEW copied AS TABLE charges",
+                "CREATE MATERIALIZED VIEW constant AS SELECT 1 AS one",
+                "UPDATE charges SET amount = 8",
+                "REVOKE INSERT, UPDATE, DELETE, TRUNCATE ON ALL TABLES IN SCHEMA finance FROM finance",
+                "REFRESH MATERIALIZED VIEW copied",
+                "REFRESH MATERIALIZED VIEW constant");
+        analyst.assertRows("TABLE copied UNION ALL TABLE constant ORDER BY 1", "1", "8");
+
+        client.execute("REVOKE SELECT ON finance.charges FROM finance");
+
+        analyst.assertError("42501", "REFRESH MATERIALIZED VIEW copied");
+        analyst.execute("CREATE TABLE converted AS SELECT 1 AS id, 1 AS amount");
+        analyst.assertError("42501", "ALTER TABLE converted ALTER amount TYPE text USING (SELECT amount FROM charges)");
+    }
+}
