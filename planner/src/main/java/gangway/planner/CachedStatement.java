@@ -4,6 +4,7 @@ import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.RelationResolver;
 import gangway.planner.physical.PhysicalPlanner;
 import gangway.planner.template.Bindings;
@@ -56,6 +57,10 @@ final class CachedStatement {
     /** Returns the session-dependent literals whose values are part of the analysis. A shared analysis has none. */
     List<Expression> getBoundLiterals() {
         return boundLiterals;
+    }
+
+    List<QualifiedName> listPastNames() {
+        return lookups.listPastNames();
     }
 
     List<PastTable> getPastTables() {

@@ -7,6 +7,7 @@ import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
@@ -82,6 +83,11 @@ public final class PreparedQuery {
     /** Returns the past versions of tables that the statement reads. Every {@code DataLayout} for it must have them. */
     public List<PastTable> getPastTables() {
         return statement.getPastTables();
+    }
+
+    /** Returns the past and the present name of each table whose past the statement reads. */
+    public List<QualifiedName> listPastNames() {
+        return statement.listPastNames();
     }
 
     /** Returns whether the statement reads past versions of the table {@code tableId}, and not its present rows. */

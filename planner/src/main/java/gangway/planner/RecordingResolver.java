@@ -2,6 +2,7 @@ package gangway.planner;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records the lookups of one analysis, including the failed ones. The analysis is valid wherever they repeat. */
@@ -26,10 +28,11 @@ final class RecordingResolver implements RelationResolver {
 
     private final Map<QualifiedName, List<ViewDefinition>> functions = new HashMap<>();
     private final Map<Relation, Optional<ViewDefinition>> materializedQueries = new HashMap<>();
-    private final Map<PastLookup, Optional<PastTable>> pastTables = new LinkedHashMap<>();
+    private final Map<PastLookup, Optional<BoundPastTable>> pastTables = new LinkedHashMap<>();
     private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
 
-    record PastLookup(QualifiedName name, ReadPoint point) {}
+    record PastLookup(
+            QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {}
 
     RecordingResolver(RelationResolver delegate) {
         this.delegate = delegate;
@@ -42,7 +45,7 @@ final class RecordingResolver implements RelationResolver {
             Map<QualifiedName, List<ViewDefinition>> functions,
             Map<Relation, Optional<ViewDefinition>> materializedQueries,
             Set<Optional<ReadPoint>> defaultPoints,
-            Map<PastLookup, Optional<PastTable>> pastTables) {
+            Map<PastLookup, Optional<BoundPastTable>> pastTables) {
         boolean areRepeatable(RelationResolver resolver) {
             for (Map.Entry<QualifiedName, Optional<Relation>> lookup : relations.entrySet()) {
                 if (!Objects.equals(lookup.getValue().orElse(null), resolver.findRelation(lookup.getKey()))) {
@@ -68,12 +71,22 @@ final class RecordingResolver implements RelationResolver {
                     .allMatch(lookup -> Objects.equals(
                             lookup.getValue().orElse(null),
                             resolver.findPastTable(
-                                    lookup.getKey().name(), lookup.getKey().point())));
+                                    lookup.getKey().name(),
+                                    lookup.getKey().point(),
+                                    lookup.getKey().reader())));
+        }
+
+        List<QualifiedName> listPastNames() {
+            return pastTables.values().stream()
+                    .flatMap(Optional::stream)
+                    .flatMap(past -> Stream.of(past.definition().name(), past.pastName()))
+                    .toList();
         }
 
         List<PastTable> listPastTables() {
             return pastTables.values().stream()
                     .flatMap(Optional::stream)
+                    .map(BoundPastTable::table)
                     .distinct()
                     .toList();
         }
@@ -121,10 +134,12 @@ final class RecordingResolver implements RelationResolver {
     }
 
     @Override
-    public @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+    public @Nullable BoundPastTable findPastTable(
+            QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         return pastTables
                 .computeIfAbsent(
-                        new PastLookup(name, point), _ -> Optional.ofNullable(delegate.findPastTable(name, point)))
+                        new PastLookup(name, point, reader),
+                        _ -> Optional.ofNullable(delegate.findPastTable(name, point, reader)))
                 .orElse(null);
     }
 }

@@ -170,7 +170,7 @@ class HistoryInteractionTest extends ClientTestBase {
     }
 
     @Test
-    void keepsTheLastColumnsOfADroppedTableAfterItsRetentionPeriod() throws Exception {
+    void keepsTheSnapshotsColumnsOfADroppedTableAfterItsRetentionPeriod() throws Exception {
         client.execute(
                 "CREATE TABLE staff WITH (history_retention = '0') AS SELECT 1 AS id, 'hidden' AS secret",
                 "CREATE SNAPSHOT with_secret FOR TABLE staff",
@@ -181,7 +181,7 @@ class HistoryInteractionTest extends ClientTestBase {
         client.waitForRows(
                 "SELECT history_bytes = held_bytes FROM gangway.table_history WHERE table_name = 'staff'", "t");
 
-        otherClient.assertRows("SELECT *, staff_id FROM staff FOR SNAPSHOT with_secret", "1|1");
+        otherClient.assertRows("SELECT *, id FROM staff FOR SNAPSHOT with_secret", "1|hidden|1");
     }
 
     @Test

@@ -78,7 +78,7 @@ class NamedSnapshotTest extends ClientTestBase {
                 "ALTER TABLE postings SET DISTRIBUTED BY (account)",
                 "ALTER TABLE postings DROP id");
 
-        otherClient.assertRows("TABLE postings FOR SNAPSHOT adjusted", "7", "7", "7");
+        otherClient.assertRows("TABLE postings FOR SNAPSHOT adjusted ORDER BY id", "1|7", "2|7", "3|7");
         otherClient.assertRows(
                 "SELECT account, count(*) FROM postings FOR SNAPSHOT adjusted JOIN postings b USING (account) GROUP BY 1",
                 "7|6");

@@ -59,11 +59,11 @@ final class PastReadModel {
         assertThat(observer.sendSql(
                         ModelDatabase.formatQuery(name) + " FOR SYSTEM_TIME AS OF '%s'".formatted(moment.time())))
                 .as("past rows")
-                .isEqualTo(earlierName == null ? "E:72000" : moment.database().formatRows(earlierName));
+                .isEqualTo(name.equals(earlierName) ? moment.database().formatRows(name) : "E:72000");
         if (moment.snapshotName() != null) {
             assertThat(observer.sendSql(ModelDatabase.formatQuery(name) + " FOR SNAPSHOT " + moment.snapshotName()))
                     .as("rows of a snapshot")
-                    .isEqualTo(moment.database().formatRows(earlierName == null ? name : earlierName));
+                    .isEqualTo(moment.database().formatRows(name));
         }
     }
 }

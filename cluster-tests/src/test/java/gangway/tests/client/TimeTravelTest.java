@@ -89,7 +89,7 @@ class TimeTravelTest extends ClientTestBase {
     }
 
     @Test
-    void showsThePresentColumnsAndViewsWithThePastValues() throws SQLException {
+    void showsThePastColumnsThroughThePresentViews() throws SQLException {
         client.execute(
                 "CREATE TABLE staff (id int, pay int, secret text, note text)",
                 "INSERT INTO staff VALUES (1, 150, 'hidden', NULL)");
@@ -104,9 +104,9 @@ class TimeTravelTest extends ClientTestBase {
                 "ALTER TABLE staff RENAME TO employees",
                 "CREATE VIEW payroll AS SELECT id, salary, secret FROM employees");
 
-        otherClient.assertRows("SELECT id, salary, note IS NULL, secret FROM employees " + time, "1|150|t|new");
+        otherClient.assertRows("SELECT id, salary, note IS NULL, secret FROM employees " + time, "1|150|t|hidden");
         otherClient.assertRows("SELECT count(note) FROM employees " + time, "0");
-        otherClient.assertRows("SELECT * FROM payroll " + time, "1|150|new");
+        otherClient.assertRows("SELECT * FROM payroll " + time, "1|150|hidden");
     }
 
     @Test
@@ -170,7 +170,8 @@ class TimeTravelTest extends ClientTestBase {
         String sql = "SELECT count(*), sum(cents), max(note) FROM charges ";
         client.assertRows(sql, "100|5050|note 99");
         client.assertRows(sql + time, "100|5050|note 99");
-        client.assertRows("SELECT count(*), max(cents), count(note) FROM charges " + mistakeTime, "11|lost|0");
+        client.assertRows("SELECT count(*), max(cents) FROM charges " + mistakeTime, "11|lost");
+        client.assertError("42703", "SELECT note FROM charges " + mistakeTime);
         client.execute("BEGIN", "RESTORE TABLE charges " + mistakeTime, "ROLLBACK");
         client.assertRows(sql, "100|5050|note 99");
     }

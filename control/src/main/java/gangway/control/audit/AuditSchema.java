@@ -1,5 +1,6 @@
 package gangway.control.audit;
 
+import com.google.common.collect.ImmutableSet;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Table;
 import gangway.plan.catalog.QualifiedName;
@@ -15,8 +16,19 @@ public final class AuditSchema {
 
     public static final QualifiedName STATEMENTS = new QualifiedName(NAME, "stored_statements");
     public static final QualifiedName LOGINS = new QualifiedName(NAME, "stored_logins");
+    public static final QualifiedName QUERY_HISTORY = new QualifiedName(NAME, "query_history");
+    public static final QualifiedName LOGIN_HISTORY = new QualifiedName(NAME, "login_history");
+    public static final QualifiedName USAGE = new QualifiedName(NAME, "usage");
+
+    private static final ImmutableSet<QualifiedName> STORED_NAMES =
+            ImmutableSet.of(STATEMENTS, LOGINS, QUERY_HISTORY, LOGIN_HISTORY, USAGE);
 
     private AuditSchema() {}
+
+    /** Returns whether {@code name}, which a query has resolved, is a system table of this schema that the catalog does not store. */
+    public static boolean isVirtualTable(QualifiedName name) {
+        return containsRelation(name) && !STORED_NAMES.contains(name);
+    }
 
     /** Returns the table {@link #STATEMENTS}, or null before its creation. */
     public static @Nullable Table findStatements(Catalog catalog) {

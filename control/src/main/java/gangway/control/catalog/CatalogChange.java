@@ -2,6 +2,7 @@ package gangway.control.catalog;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
+import gangway.columnar.SinceVersion;
 import gangway.columnar.SqlError;
 import gangway.control.audit.StatementReport;
 import gangway.plan.catalog.Distribution;
@@ -267,8 +268,16 @@ public sealed interface CatalogChange {
     /** A coordinator's clock when it sends a commit, and for how long it has been running. The managers replace this change. */
     record ProposeCommitTime(long timeMicros, long uptimeMicros) implements HistoryChange {}
 
-    /** Gives the rest of its commit the time of {@code clock}. The managers add it. */
-    record SetCommitTime(CommitClock clock) implements HistoryChange {}
+    /**
+     * Gives the rest of its commit the time of {@code clock}. The managers add it.
+     *
+     * @param clusterVersion selects the rules by which every node applies the commit; 0 before cluster version 2
+     */
+    record SetCommitTime(CommitClock clock, @SinceVersion(2) int clusterVersion) implements HistoryChange {
+        public SetCommitTime(CommitClock clock) {
+            this(clock, 0);
+        }
+    }
 
     /**
      * Follows a compaction, and keeps the deleted rows that it has removed.

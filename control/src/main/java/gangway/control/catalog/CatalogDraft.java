@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ final class CatalogDraft {
     final HistoryDraft history;
     ExternalStorage external;
     CatalogChange.RetainFiles retention = CatalogChange.RetainFiles.NONE;
+
+    /** That of the commit's {@link CatalogChange.SetCommitTime}. */
+    int commitClusterVersion;
 
     private final Catalog base;
     private @Nullable List<Worker> changedWorkers;
@@ -42,6 +46,13 @@ final class CatalogDraft {
         users = new MapDraft<>(base.users());
         external = base.external();
         history = new HistoryDraft(this, base);
+    }
+
+    /** Returns whether the rules of {@code clusterVersion} apply. The result of an open transaction is not replicated. */
+    boolean usesRulesOf(int clusterVersion) {
+        return history.isOpenTransaction()
+                ? ClusterVersion.isActive(clusterVersion)
+                : commitClusterVersion >= clusterVersion;
     }
 
     List<Worker> getWorkers() {

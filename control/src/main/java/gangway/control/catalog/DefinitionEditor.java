@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -43,7 +44,7 @@ final class DefinitionEditor {
                 checkDependencies(definition);
                 if (definition.materialization() == null) {
                     addName(definition.name(), definition.id());
-                    draft.putView(new View(definition, new ObjectAttributes(owner)));
+                    draft.putView(new View(definition, new ObjectAttributes(owner), getBindingMicros()));
                 } else {
                     draft.putView(new View(
                             definition, draft.requireTable(definition.id()).attributes()));
@@ -142,13 +143,20 @@ final class DefinitionEditor {
         }
         checkDependencies(definition);
         renameRelation(view.definition().name(), definition.name(), definition.id());
-        draft.putView(new View(definition, view.attributes()));
+        draft.putView(
+                definition.hasSameBindings(view.definition())
+                        ? view.withDefinition(definition)
+                        : new View(definition, view.attributes(), getBindingMicros()));
+    }
+
+    private long getBindingMicros() {
+        return draft.usesRulesOf(2) ? draft.history.timeMicros : 0;
     }
 
     private void alterAttributes(long relationId, AttributeChange change) {
         View view = draft.views.get(relationId);
         if (view != null) {
-            draft.putView(new View(view.definition(), view.attributes().applyChange(change)));
+            draft.putView(view.withAttributes(view.attributes().applyChange(change)));
         }
         if (hasTable(view)) {
             Table table = draft.requireTable(relationId);
@@ -161,10 +169,12 @@ final class DefinitionEditor {
         return view == null || view.definition().materialization() != null;
     }
 
-    /** The schemas of virtual tables are not in the catalog, and their tables always exist. */
+    /** Virtual tables always exist. Of their schemas, the catalog has only that of the query history. */
     private void checkDependencies(ViewDefinition definition) {
         for (QualifiedName dependency : definition.dependencies()) {
-            if (draft.schemas.get(dependency.schema()) != null && draft.relationIds.get(dependency) == null) {
+            boolean isVirtual = draft.schemas.get(dependency.schema()) == null
+                    || (draft.usesRulesOf(2) && AuditSchema.isVirtualTable(dependency));
+            if (!isVirtual && draft.relationIds.get(dependency) == null) {
                 throw new SqlException(
                         SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
             }
@@ -175,7 +185,7 @@ final class DefinitionEditor {
         if (!oldName.equals(newName)) {
             addName(newName, relationId);
             for (View view : draft.findReferringViews(oldName)) {
-                draft.putView(new View(view.definition().applyRename(oldName, newName), view.attributes()));
+                draft.putView(view.withDefinition(view.definition().applyRename(oldName, newName)));
             }
             removeName(oldName);
         }
@@ -200,7 +210,7 @@ final class DefinitionEditor {
         }
         // Weak dependencies exist from rule version 3.
         for (View view : draft.findReferringViews(name)) {
-            draft.putView(new View(view.definition().removeWeakDependency(name), view.attributes()));
+            draft.putView(view.withDefinition(view.definition().removeWeakDependency(name)));
         }
         draft.relationIds.remove(name);
     }

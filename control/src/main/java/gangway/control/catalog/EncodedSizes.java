@@ -52,6 +52,7 @@ public final class EncodedSizes {
         long byteCount = estimateDrop(history);
         for (Epoch epoch : history.epochs()) {
             byteCount += epoch.table() == null ? RECORD_BYTES : estimateEndedTable(epoch.table());
+            byteCount += RECORD_BYTES * epoch.getEarlierNames().changes().size();
             for (Write write : epoch.deletedRows().listWrites()) {
                 byteCount += RECORD_BYTES + write.counts().length;
             }

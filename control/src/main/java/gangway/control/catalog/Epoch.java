@@ -1,6 +1,7 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Iterables;
+import gangway.columnar.SinceVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param peakRowCount the most rows that the table had before a deletion, for estimates
  * @param additionMicrosByColumnId when each column was added that the table lacked at {@code startMicros}
  * @param isPopulated false while the table is a materialized view {@code WITH NO DATA}, whose change ends an epoch too
+ * @param earlierNames null if no retained time precedes a rename or widening. Those before cluster version 2 are unknown.
  */
 public record Epoch(
         long startMicros,
@@ -21,7 +23,8 @@ public record Epoch(
         DeletedRows deletedRows,
         long peakRowCount,
         Map<Integer, Long> additionMicrosByColumnId,
-        boolean isPopulated) {
+        boolean isPopulated,
+        @SinceVersion(2) @Nullable EarlierNames earlierNames) {
     static Epoch createCurrent(long startMicros, Table table) {
         return createCurrent(startMicros, table, /* isPopulated= */ true);
     }
@@ -34,11 +37,12 @@ public record Epoch(
                 DeletedRows.createEmpty(table.definition().getShardCount()),
                 0,
                 Map.of(),
-                isPopulated);
+                isPopulated,
+                null);
     }
 
     /** Returns whether a column of the epoch's last definition already existed at {@code timeMicros}. */
-    public boolean hasColumnAt(int columnId, long timeMicros) {
+    boolean hasColumnAt(int columnId, long timeMicros) {
         return additionMicrosByColumnId.getOrDefault(columnId, startMicros) <= timeMicros;
     }
 
@@ -70,7 +74,8 @@ public record Epoch(
                 deletedRows,
                 peakRowCount,
                 additionMicrosByColumnId,
-                isPopulated);
+                isPopulated,
+                earlierNames);
     }
 
     Epoch addColumn(int columnId, long timeMicros) {
@@ -81,12 +86,20 @@ public record Epoch(
                 deletedRows,
                 peakRowCount,
                 PersistentMaps.toSortedMap(additionMicrosByColumnId).plus(columnId, timeMicros),
-                isPopulated);
+                isPopulated,
+                earlierNames);
     }
 
     Epoch withDeletedRows(DeletedRows newDeletedRows) {
         return new Epoch(
-                startMicros, endMicros, table, newDeletedRows, peakRowCount, additionMicrosByColumnId, isPopulated);
+                startMicros,
+                endMicros,
+                table,
+                newDeletedRows,
+                peakRowCount,
+                additionMicrosByColumnId,
+                isPopulated,
+                earlierNames);
     }
 
     Epoch raisePeakRowCount(long rowCount) {
@@ -97,6 +110,23 @@ public record Epoch(
                 deletedRows,
                 Math.max(peakRowCount, rowCount),
                 additionMicrosByColumnId,
-                isPopulated);
+                isPopulated,
+                earlierNames);
+    }
+
+    EarlierNames getEarlierNames() {
+        return earlierNames == null ? EarlierNames.EMPTY : earlierNames;
+    }
+
+    Epoch withEarlierNames(@Nullable EarlierNames newNames) {
+        return new Epoch(
+                startMicros,
+                endMicros,
+                table,
+                deletedRows,
+                peakRowCount,
+                additionMicrosByColumnId,
+                isPopulated,
+                newNames);
     }
 }

@@ -40,6 +40,11 @@ final class HistoryDraft {
         tables = new MapDraft<>(base.history().tables());
     }
 
+    /** Once the clock runs, the managers give each commit its time. */
+    boolean isOpenTransaction() {
+        return clock.isRunning() && timeMicros == Long.MAX_VALUE;
+    }
+
     /** Returns null if the table has no history, because it is temporary or gone, or the clock has not started. */
     @Nullable
     TableHistoryDraft findTable(long tableId) {
@@ -86,6 +91,11 @@ final class HistoryDraft {
         }
         TableDefinition definition = table.definition();
         history.lastAlterMicros = timeMicros;
+        List<EarlierNames.Change> changes = EarlierNames.findChanges(old.definition(), definition, timeMicros);
+        if (!changes.isEmpty() && catalog.usesRulesOf(2)) {
+            history.addNameChanges(changes);
+            history.raiseHorizon(clock.timeMicros() - history.retentionMillis * 1000);
+        }
         history.endsEpoch |= old.groupId() != table.groupId()
                 || !old.definition().distribution().equals(definition.distribution());
         for (ColumnDefinition column : old.definition().columns()) {
@@ -123,6 +133,9 @@ final class HistoryDraft {
     }
 
     void recordDrop(Table table) {
+        if (isOpenTransaction()) {
+            requireOutsideUncommittedSnapshots(table);
+        }
         TableHistoryDraft history = findTable(table.getId(), table);
         if (history != null) {
             history.endsEpoch = true;
@@ -137,6 +150,19 @@ final class HistoryDraft {
                             table.definition().name(),
                             table.definition().columns(),
                             table.attributes());
+        }
+    }
+
+    /** A snapshot has the time of its commit, at which such a table no longer exists. */
+    private void requireOutsideUncommittedSnapshots(Table table) {
+        for (NamedSnapshot snapshot : snapshots.asMap().values()) {
+            if (snapshot.timeMicros() == timeMicros && snapshot.hasTable(table.getId())) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "cannot drop table %s in the transaction that creates its snapshot \"%s\""
+                                .formatted(table.definition().name(), snapshot.name()),
+                        "Commit the snapshot first to keep the table's rows, or create it after the drop.");
+            }
         }
     }
 

@@ -27,7 +27,8 @@ record HistoryEditor(CatalogDraft draft) {
         HistoryDraft history = draft.history;
         switch (change) {
             case CatalogChange.ProposeCommitTime _ -> {}
-            case CatalogChange.SetCommitTime(CommitClock clock) -> {
+            case CatalogChange.SetCommitTime(CommitClock clock, int clusterVersion) -> {
+                draft.commitClusterVersion = clusterVersion;
                 history.clock = clock;
                 history.timeMicros = clock.timeMicros();
             }

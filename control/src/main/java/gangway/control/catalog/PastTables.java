@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,27 +43,45 @@ public final class PastTables {
     private PastTables() {}
 
     /** The history that has one time of a table, and the table whose files hold its rows. */
-    public record Version(TableHistory history, Epoch epoch, Table table) {}
+    public record Version(TableHistory history, Epoch epoch, Table table) {
+        public QualifiedName findName(long timeMicros) {
+            return epoch.getEarlierNames().findTableName(table.definition(), timeMicros);
+        }
+    }
+
+    /** Returns null if no epoch of the table has that time. Otherwise the rows of that time may still have expired. */
+    public static @Nullable Version findEpochVersion(Catalog catalog, long tableId, long timeMicros) {
+        Table current = catalog.tables().get(tableId);
+        TableHistory history = findHistory(catalog, tableId);
+        Epoch epoch = history == null ? null : history.findEpoch(timeMicros);
+        return history == null || epoch == null
+                ? null
+                : new Version(history, epoch, requireNonNull(epoch.table() != null ? epoch.table() : current));
+    }
+
+    private static @Nullable TableHistory findHistory(Catalog catalog, long tableId) {
+        Table current = catalog.tables().get(tableId);
+        return current != null
+                ? catalog.history().getHistory(current)
+                : catalog.history().tables().get(tableId);
+    }
 
     /** Throws 72000 unless {@code catalog} has every row that the table had at {@code timeMicros}. */
     public static Version findVersion(Catalog catalog, long tableId, QualifiedName name, long timeMicros) {
         CatalogHistory histories = catalog.history();
-        Table current = catalog.tables().get(tableId);
-        TableHistory history = current != null
-                ? histories.getHistory(current)
-                : histories.tables().get(tableId);
+        TableHistory history = findHistory(catalog, tableId);
         if (timeMicros > histories.clock().timeMicros()) {
             throw createError(name, timeMicros, "that time is in the future");
         }
-        Epoch epoch = history == null ? null : history.findEpoch(timeMicros);
         if (history == null
                 || (timeMicros < history.horizonMicros() && !histories.hasSnapshotAt(tableId, timeMicros))) {
             throw createError(name, timeMicros, "that version is no longer kept");
         }
-        if (epoch == null) {
+        Version version = findEpochVersion(catalog, tableId, timeMicros);
+        if (version == null) {
             throw createError(name, timeMicros, "the table has no history of that time");
         }
-        return new Version(history, epoch, requireNonNull(epoch.table() != null ? epoch.table() : current));
+        return version;
     }
 
     public static SqlException createError(QualifiedName name, long timeMicros, String reason) {
@@ -72,46 +92,62 @@ public final class PastTables {
                 "gangway.table_history shows the earliest readable time of each table.");
     }
 
-    /**
-     * Returns the definition of {@code version}: the columns that the table has now, with their names of now and their types of then.
-     * A column that was added since has the value that it gave to the existing rows.
-     *
-     * @param present the table as the statement's transaction sees it, or as it was dropped
-     */
-    public static PastTable describeVersion(
-            Version version, long timeMicros, TableDefinition present, TableHistory presentHistory) {
-        TableDefinition past = version.table().definition();
-        if (past.schemaVersion() > present.schemaVersion()) {
-            throw WriteValidator.createConflict("change of the definition of table " + present.name());
+    /** Returns the id of the table that had {@code name} at {@code timeMicros}, or null if the history knows none. */
+    public static @Nullable Long findTableId(Catalog catalog, QualifiedName name, long timeMicros) {
+        Long presentId = catalog.relationIds().get(name);
+        for (long tableId : Iterables.concat(
+                presentId == null ? List.of() : List.of(presentId),
+                catalog.history().tables().keySet())) {
+            Version version = findEpochVersion(catalog, tableId, timeMicros);
+            if (version != null && version.findName(timeMicros).equals(name)) {
+                return tableId;
+            }
         }
-        if (!version.epoch().isPopulated()) {
+        return null;
+    }
+
+    /**
+     * Returns the table as it was in {@code version}: the columns of that time, with their names, types and order.
+     *
+     * @param pastName the table's name at that time
+     * @param named the relation that has the name under which the statement reads the table, in {@code catalog}
+     * @param catalog the catalog as the statement's transaction sees it
+     */
+    public static BoundPastTable describeVersion(
+            Version version, QualifiedName pastName, PastNames names, @Nullable Relation named, Catalog catalog) {
+        long timeMicros = names.timeMicros();
+        TableDefinition last = version.table().definition();
+        Table present = catalog.tables().get(last.id());
+        QualifiedName name = present == null ? pastName : present.definition().name();
+        if (present != null && last.schemaVersion() > present.definition().schemaVersion()) {
+            throw WriteValidator.createConflict("change of the definition of table " + name);
+        }
+        Epoch epoch = version.epoch();
+        if (!epoch.isPopulated()) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "materialized view \"%s\" had not been populated as of %s"
-                            .formatted(present.name().name(), Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS)));
+                            .formatted(name.name(), Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS)));
         }
-        boolean isAltered = timeMicros
-                < Math.max(presentHistory.lastAlterMicros(), version.history().lastAlterMicros());
-        List<ColumnDefinition> columns = present.columns();
-        Distribution distribution = past.distribution();
-        if (isAltered) {
-            Map<Integer, ColumnDefinition> pastColumns = new HashMap<>();
-            past.columns().forEach(column -> pastColumns.put(presentHistory.getOriginalColumnId(column.id()), column));
-            columns = columns.stream()
-                    .map(column -> {
-                        ColumnDefinition earlier = pastColumns.get(presentHistory.getOriginalColumnId(column.id()));
-                        return (earlier == null || earlier.id() == column.id()
-                                        ? column
-                                        : earlier.withName(column.name()))
-                                .withNullable(true);
-                    })
+        List<ColumnDefinition> columns = last.columns();
+        Distribution distribution = last.distribution();
+        if (timeMicros < version.history().lastAlterMicros()) {
+            columns = epoch.getEarlierNames().revertColumns(columns, timeMicros).stream()
+                    .filter(column -> epoch.hasColumnAt(column.id(), timeMicros))
+                    .map(column -> column.withNullable(true))
                     .toList();
             if (distribution instanceof Distribution.Hashed hashed
                     && !Lists.transform(columns, ColumnDefinition::id).containsAll(hashed.listShardColumnIds())) {
                 distribution = new Distribution.Unkeyed(hashed.shardCount());
             }
         }
-        return PastTable.create(new TableDefinition(present.id(), present.name(), columns, distribution), timeMicros);
+        TableHistory namedHistory = present != null && present.definition().equals(named)
+                ? catalog.history().getHistory(present)
+                : null;
+        return new BoundPastTable(
+                PastTable.create(new TableDefinition(last.id(), name, columns, distribution), timeMicros),
+                pastName,
+                named == null ? Map.of() : names.mapColumns(named, namedHistory, columns));
     }
 
     /** Returns {@code catalog} with a table for each of {@code pastTables}, whose files are those of the committed {@code source}. */

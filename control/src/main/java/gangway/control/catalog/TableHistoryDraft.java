@@ -14,6 +14,9 @@ final class TableHistoryDraft {
     /** A table that is reloaded more often than this within its retention period loses its oldest epochs. */
     private static final int MAX_EPOCH_COUNT = 256;
 
+    /** Likewise for the renames and widenings of one epoch. It exceeds the number of a table's columns. */
+    private static final int MAX_NAME_CHANGE_COUNT = 2000;
+
     final long tableId;
     final List<Epoch> epochs;
     String owner;
@@ -61,6 +64,17 @@ final class TableHistoryDraft {
         epochs.set(epochs.size() - 1, epoch);
     }
 
+    void addNameChanges(List<EarlierNames.Change> changes) {
+        EarlierNames names = epochs.getLast().getEarlierNames().addChanges(changes);
+        replaceLastEpoch(epochs.getLast().withEarlierNames(names));
+        int excessCount = names.changes().size() - MAX_NAME_CHANGE_COUNT;
+        // An open transaction must not hide its table's history from itself.
+        if (excessCount > 0 && names.changes().get(excessCount - 1).endMicros() != Long.MAX_VALUE) {
+            raiseHorizon(names.changes().get(excessCount - 1).endMicros());
+        }
+        losesTimes = true;
+    }
+
     void linkColumn(int columnId, int earlierColumnId) {
         originalColumnIds = PersistentMaps.toSortedMap(originalColumnIds)
                 .plus(columnId, originalColumnIds.getOrDefault(earlierColumnId, earlierColumnId));
@@ -83,7 +97,8 @@ final class TableHistoryDraft {
                 DeletedRows rows = epoch.deletedRows().retainTimes(epochTimes);
                 changesFiles |= rows.listWrites().size()
                         < epoch.deletedRows().listWrites().size();
-                iterator.set(epoch.withDeletedRows(rows));
+                iterator.set(epoch.withDeletedRows(rows)
+                        .withEarlierNames(epoch.getEarlierNames().retainTimes(epochTimes, epoch.startMicros())));
                 if (epoch.table() == null) {
                     heldByteCount += countHeldBytes(rows, epochTimes);
                 }

@@ -68,17 +68,17 @@ public final class AuditTables {
                 formatTable(STATEMENTS, "submitted_at"),
                 getName(LOGINS),
                 formatTable(LOGINS, "logged_at"),
-                new QualifiedName(AuditSchema.NAME, "query_history"),
+                AuditSchema.QUERY_HISTORY,
                 """
                 CREATE VIEW gangway.query_history AS
                 SELECT %s, sqlstate AS error_sqlstate,
                     CASE WHEN gangway_is_administrator() OR user_key = gangway_user_key() OR left(sqlstate, 2) IN ('53', '57')
                     THEN error_message END AS error_message
                 FROM gangway.stored_statements WHERE %s""".formatted(listPublicColumns(STATEMENTS), VISIBLE_ROWS),
-                new QualifiedName(AuditSchema.NAME, "login_history"),
+                AuditSchema.LOGIN_HISTORY,
                 "CREATE VIEW gangway.login_history AS SELECT %s FROM gangway.stored_logins WHERE %s"
                         .formatted(listPublicColumns(LOGINS), VISIBLE_ROWS),
-                new QualifiedName(AuditSchema.NAME, "usage"),
+                AuditSchema.USAGE,
                 """
                 CREATE VIEW gangway.usage AS
                 SELECT day, team, user_name, sum(statement_count)::bigint AS query_count, sum(cpu_ms)::bigint AS cpu_ms,

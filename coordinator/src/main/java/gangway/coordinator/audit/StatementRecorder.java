@@ -180,8 +180,11 @@ public final class StatementRecorder {
     public static List<String> listTablesRead(CatalogView view, PreparedQuery query) {
         return view.expandViews(query.getReadRelations())
                 .filter(relation -> !(relation instanceof VirtualTableDefinition))
-                .transform(relation -> relation.name().toString())
-                .toSortedList(Comparator.naturalOrder());
+                .transform(Relation::name)
+                .append(query.listPastNames())
+                .transform(QualifiedName::toString)
+                .toSortedSet(Comparator.naturalOrder())
+                .asList();
     }
 
     public static List<String> listTablesWritten(PreparedQuery query) {

@@ -3,13 +3,12 @@ package gangway.coordinator.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
-import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.NamedSnapshot;
 import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.PastNames;
 import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Privilege;
-import gangway.control.catalog.Table;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
@@ -44,19 +43,18 @@ final class SnapshotCopies {
 
     private void addSnapshot(NamedSnapshot snapshot) {
         Map<String, String> copySchemas = new HashMap<>();
-        new TreeMap<>(Maps.filterKeys(snapshot.tableIdsByName(), name -> BackupManifest.isSavedSchema(name.schema())))
-                .forEach((name, tableId) -> {
-                    PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
-                    // An empty table would turn the error of its read into a result.
-                    if (!version.epoch().isPopulated()) {
-                        return;
-                    }
-                    String schema = copySchemas.computeIfAbsent(name.schema(), _ -> addSchema(snapshot, name.schema()));
-                    BackupTable table =
-                            describeTable(snapshot, tableId, version, new QualifiedName(schema, name.name()));
-                    tables.add(table);
-                    grantUsage(schema, table.attributes().owner());
-                });
+        new TreeMap<>(snapshot.tableIdsByName()).forEach((name, tableId) -> {
+            PastTables.Version version = PastTables.findEpochVersion(catalog, tableId, snapshot.timeMicros());
+            // An empty table would turn the error of its read into a result. Release 0.6.0 let a snapshot list a table
+            // that its own transaction dropped.
+            if (version == null || !version.epoch().isPopulated()) {
+                return;
+            }
+            String schema = copySchemas.computeIfAbsent(name.schema(), _ -> addSchema(snapshot, name.schema()));
+            BackupTable table = describeTable(snapshot, version, new QualifiedName(schema, name.name()));
+            tables.add(table);
+            grantUsage(schema, table.attributes().owner());
+        });
     }
 
     private String addSchema(NamedSnapshot snapshot, String originalSchema) {
@@ -105,15 +103,10 @@ final class SnapshotCopies {
     }
 
     /** The copy has the columns that a read of the snapshot would show, without their defaults and constraints. */
-    private BackupTable describeTable(
-            NamedSnapshot snapshot, long tableId, PastTables.Version version, QualifiedName name) {
-        Table current = catalog.tables().get(tableId);
-        TableDefinition present = current != null
-                ? current.definition()
-                : version.table()
-                        .definition()
-                        .applyLayout(requireNonNull(version.history().drop()).columns(), List.of());
-        PastTable past = PastTables.describeVersion(version, snapshot.timeMicros(), present, version.history());
+    private BackupTable describeTable(NamedSnapshot snapshot, PastTables.Version version, QualifiedName name) {
+        PastTable past = PastTables.describeVersion(
+                        version, name, new PastNames(null, snapshot.timeMicros()), null, catalog)
+                .table();
         long pastId = past.definition().id();
         List<ColumnDefinition> columns = past.definition().columns().stream()
                 .map(column -> new ColumnDefinition(

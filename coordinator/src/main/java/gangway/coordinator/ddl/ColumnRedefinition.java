@@ -131,7 +131,7 @@ final class ColumnRedefinition {
     }
 
     /** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
-    private static boolean preservesStoredValues(DataType oldType, DataType newType) {
+    static boolean preservesStoredValues(DataType oldType, DataType newType) {
         if (INTEGER_KINDS.contains(oldType.kind())) {
             return INTEGER_KINDS.indexOf(newType.kind()) >= INTEGER_KINDS.indexOf(oldType.kind());
         }

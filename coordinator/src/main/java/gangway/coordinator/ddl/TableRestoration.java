@@ -2,29 +2,23 @@ package gangway.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Table;
-import gangway.control.catalog.TableHistory;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.ColumnSequence;
-import gangway.plan.catalog.PastTable;
-import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.ReadPoints;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SqlText;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code RESTORE TABLE} as a {@code DELETE} and an {@code INSERT} of the transaction, so it can itself be undone. */
 record TableRestoration(SessionState session, QueryRunner queries) {
@@ -35,109 +29,70 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         TableDefinition table = view.requireWritableTable(statement.name());
         view.getAccess().requireOwner(table);
         view.requireOutsideSnapshot(table);
-        PastTable past = requireNonNull(queries.createResolver(view)
-                .findPastTable(table.name(), ReadPoints.analyzeVersion(statement.version())));
+        BoundPastTable past = requireNonNull(queries.createResolver(view)
+                .findPastTable(table.name(), ReadPoints.analyzeVersion(statement.version()), null));
         String name = Identifiers.quoteName(table.name());
         if (queries.runWrite(queries.analyzeQuery("DELETE FROM " + name, List.of()), List.of()) == 0) {
             // Without a deleted row in common, two restores would both commit, and each row would exist twice.
             session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
         }
-        TableDefinition restored = table;
-        if (past.tableId() == table.id()) {
-            Catalog committed = session.getServices().getControlPlane().getCatalog();
-            PastTables.Version earlier = PastTables.findVersion(committed, table.id(), table.name(), past.timeMicros());
-            restored = restoreColumns(table, earlier, past.timeMicros());
-            advanceSequences(earlier.table());
-        }
-        // A snapshot's table of this name may be an earlier one, with other columns.
-        List<ColumnDefinition> columns = restored.columns().stream()
-                .filter(column ->
-                        past.tableId() == table.id() || past.definition().findColumnIndex(column.name()) >= 0)
-                .toList();
-        if (columns.isEmpty()) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_COLUMN,
-                    "table %s has no column of the snapshot's table of that name"
-                            .formatted(table.name().name()));
-        }
-        String columnList =
-                String.join(", ", Lists.transform(columns, column -> SqlText.quoteIdentifier(column.name())));
+        RestoredColumns columns = new RestoredColumns(session, table, past);
+        TableDefinition restored = columns.restoreDefinition(queries);
         queries.runWrite(
                 queries.analyzeQuery(
                         "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s %s"
-                                .formatted(name, columnList, columnList, name, statement.versionText()),
-                        List.of()),
-                List.of());
+                                .formatted(
+                                        name,
+                                        String.join(", ", columns.valuesByQuotedName.keySet()),
+                                        String.join(", ", columns.valuesByQuotedName.values()),
+                                        name,
+                                        statement.versionText()),
+                        columns.parameterTypes),
+                columns.parameters);
+        advanceSequences(restored, past, columns);
         return "RESTORE TABLE";
     }
 
-    /** Moves a sequence that {@code TRUNCATE} has restarted past the values of the restored rows. */
-    private void advanceSequences(Table earlier) {
-        Table table = session.getCatalogView().getCatalog().getTable(earlier.getId());
-        for (ColumnSequence sequence : table.definition().sequences()) {
-            Long earlierValue = earlier.attributes().lastValuesBySequenceId().get(sequence.id());
+    /** Moves each sequence past the restored values, which a restarted or another table's sequence may have given. */
+    private void advanceSequences(TableDefinition restored, BoundPastTable past, RestoredColumns columns) {
+        Catalog committed = session.getServices().getControlPlane().getCatalog();
+        Table earlier = PastTables.findVersion(
+                        committed, past.tableId(), restored.name(), past.table().timeMicros())
+                .table();
+        Table table = session.getCatalogView().getCatalog().getTable(restored.id());
+        for (ColumnSequence sequence : restored.sequences()) {
+            ColumnDefinition source = columns.sourcesById.get(sequence.columnId());
+            if (source == null) {
+                continue;
+            }
+            ColumnSequence earlierSequence = earlier.definition().findSequence(source.id());
+            Long earlierValue = findLastRestoredValue(restored, sequence, earlier, earlierSequence);
             Long lastValue = table.attributes().lastValuesBySequenceId().get(sequence.id());
-            // A sequence that was added since may have the id of a dropped one.
             if (earlierValue != null
-                    && Iterables.any(
-                            earlier.definition().sequences(),
-                            old -> old.id() == sequence.id() && old.name().equals(sequence.name()))
-                    && (lastValue == null || earlierValue.compareTo(lastValue) == Long.signum(sequence.increment()))) {
+                    && (lastValue == null
+                            ? Long.compare(earlierValue, sequence.start()) != -Long.signum(sequence.increment())
+                            : earlierValue.compareTo(lastValue) == Long.signum(sequence.increment()))) {
                 session.getSequences().skipValues(table, sequence, earlierValue);
             }
         }
     }
 
-    /** Adds the columns of {@code timeMicros} that were dropped since, and gives converted columns their earlier types. */
-    private TableDefinition restoreColumns(TableDefinition table, PastTables.Version earlier, long timeMicros) {
-        Catalog catalog = session.getCatalogView().getCatalog();
-        TableHistory history = catalog.history().getHistory(catalog.getTable(table.id()));
-        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        List<CatalogChange> links = new ArrayList<>();
-        for (ColumnDefinition column : earlier.table().definition().columns()) {
-            int index = Iterables.indexOf(
-                    table.columns(),
-                    present -> history.getOriginalColumnId(present.id()) == history.getOriginalColumnId(column.id()));
-            ColumnDefinition present = index < 0 ? null : table.columns().get(index);
-            if (present == null
-                    ? !earlier.epoch().hasColumnAt(column.id(), timeMicros)
-                    : present.id() == column.id() || present.type().equals(column.type())) {
-                continue;
-            }
-            ColumnDefinition restored = new ColumnDefinition(
-                    table.nextColumnId() + links.size(),
-                    present == null ? column.name() : present.name(),
-                    column.type(),
-                    /* isNullable= */ present == null || !isInPrimaryKey(table, present),
-                    column.defaultSql(),
-                    null);
-            if (present != null) {
-                ColumnRedefinition.requireOutsideDistributionKey(table, index);
-                new DependentViews(session, table, present).checkTypeChange();
-                columns.set(index, restored);
-            } else if (table.findColumnIndex(column.name()) >= 0) {
-                throw new SqlException(
-                        SqlState.DUPLICATE_COLUMN,
-                        "cannot restore the dropped column \"%s\", because a newer column has its name"
-                                .formatted(column.name()),
-                        "Rename the newer column first.");
-            } else {
-                columns.add(restored);
-            }
-            links.add(new CatalogChange.LinkColumn(table.id(), restored.id(), column.id()));
+    /** Prefers the earlier sequence's value, because one explicit id near the limit of the type would exhaust the sequence. */
+    private @Nullable Long findLastRestoredValue(
+            TableDefinition restored,
+            ColumnSequence sequence,
+            Table earlier,
+            @Nullable ColumnSequence earlierSequence) {
+        if (earlierSequence != null && Long.signum(earlierSequence.increment()) == Long.signum(sequence.increment())) {
+            return earlier.attributes().lastValuesBySequenceId().get(earlierSequence.id());
         }
-        if (links.isEmpty()) {
-            return table;
-        }
-        TableDefinition restored = new RelationEditor(session, queries).setColumns(table, columns);
-        links.forEach(session.getTransaction()::addChange);
-        return restored;
-    }
-
-    private static boolean isInPrimaryKey(TableDefinition table, ColumnDefinition column) {
-        return Iterables.any(
-                table.listEnforcedKeys(),
-                key -> key.kind() == TableConstraint.KeyKind.PRIMARY_KEY
-                        && key.columnIds().contains(column.id()));
+        String sql = "SELECT %s(%s)::bigint FROM %s"
+                .formatted(
+                        sequence.increment() > 0 ? "max" : "min",
+                        SqlText.quoteIdentifier(
+                                restored.getColumn(sequence.columnId()).name()),
+                        Identifiers.quoteName(restored.name()));
+        return (Long)
+                queries.queryRows(queries.analyzeMaintenance(sql)).getFirst().getFirst();
     }
 }

@@ -9,10 +9,12 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogHistory;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.NamedSnapshot;
+import gangway.control.catalog.PastNames;
 import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.TableHistory;
+import gangway.control.catalog.View;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.security.AccessControl;
@@ -22,14 +24,16 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
-import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +84,13 @@ public record PastResolver(
     }
 
     @Override
-    public @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+    public @Nullable BoundPastTable findPastTable(
+            QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         try {
-            return resolvePastTable(name, point);
+            return resolvePastTable(
+                    name,
+                    point,
+                    reader == null ? null : view.getCatalog().views().get(reader.id()));
         } catch (SqlException exception) {
             // The denial ends the analysis, which would have listed the table.
             if (exception.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
@@ -92,35 +100,48 @@ public record PastResolver(
         }
     }
 
-    private @Nullable PastTable resolvePastTable(QualifiedName name, ReadPoint point) {
+    private @Nullable BoundPastTable resolvePastTable(QualifiedName name, ReadPoint point, @Nullable View reader) {
         Relation relation = view.findRelation(name);
+        if (relation instanceof VirtualTableDefinition
+                && !(point instanceof ReadPoint.Snapshot snapshot && !snapshot.isRequired())) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "system table \"%s\" has no history".formatted(relation.name()));
+        }
         return switch (point) {
-            case ReadPoint.Snapshot snapshot -> findInSnapshot(name, relation, snapshot);
+            case ReadPoint.Snapshot snapshot -> findInSnapshot(name, relation, snapshot, reader);
             case ReadPoint.Time(Expression time) ->
                 relation instanceof TableDefinition table
                                 && (parameters != null
                                         || !Expressions.containsNode(time, Expression.Parameter.class::isInstance))
-                        ? findAtTime(table, evaluateTime(time))
+                        ? findAtTime(table, new PastNames(reader, evaluateTime(time)))
                         : null;
         };
     }
 
-    /** A name means the table that has it now or, if the snapshot lacks that, the table that had it in the snapshot. */
-    private @Nullable PastTable findInSnapshot(
-            QualifiedName name, @Nullable Relation relation, ReadPoint.Snapshot point) {
-        if (session.getServices().virtualTables().getSchemaNames().contains(name.schema())
-                || (relation == null && CatalogView.isTemporarySchema(name.schema()))) {
+    private @Nullable BoundPastTable findInSnapshot(
+            QualifiedName name, @Nullable Relation relation, ReadPoint.Snapshot point, @Nullable View reader) {
+        // A session whose snapshot was dropped can still read the system tables.
+        if (relation instanceof VirtualTableDefinition
+                || (relation == null
+                        && (CatalogView.isTemporarySchema(name.schema())
+                                || session.getServices()
+                                        .virtualTables()
+                                        .getSchemaNames()
+                                        .contains(name.schema())))) {
             return null;
         }
+        Catalog catalog = view.getCatalog();
         NamedSnapshot snapshot = view.requireSnapshot(point.name());
-        if (!hasTime(view.getCatalog(), snapshot.timeMicros())) {
+        if (!hasTime(catalog, snapshot.timeMicros())) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "snapshot \"%s\" can be read once its transaction has committed".formatted(snapshot.name()));
         }
-        Long tableId = relation instanceof TableDefinition table && snapshot.hasTable(table.id())
-                ? Long.valueOf(table.id())
-                : snapshot.tableIdsByName().get(name);
+        PastNames names = new PastNames(reader, snapshot.timeMicros());
+        Long tableId = names.findTableId(
+                name,
+                relation instanceof TableDefinition table && snapshot.hasTable(table.id()) ? table.id() : null,
+                snapshot.tableIdsByName()::get);
         if (tableId == null) {
             if (point.isRequired() && relation instanceof TableDefinition) {
                 throw new SqlException(
@@ -129,21 +150,21 @@ public record PastResolver(
             }
             return null;
         }
-        Catalog catalog = view.getCatalog();
         Table table = catalog.tables().get(tableId);
-        if (table != null) {
+        if (table == null) {
+            requireDroppedTable(tableId, name, relation);
+        } else {
             view.getAccess().requireHistory(table.definition());
             if (!table.definition().equals(relation)) {
                 view.getAccess().requirePrivilege(table.definition(), Privilege.SELECT);
             }
-            return describeVersion(catalog, table, snapshot.timeMicros());
         }
-        PastTables.Version version = PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros());
-        requireDroppedTable(tableId, name, relation);
-        TableDefinition last = version.table()
-                .definition()
-                .applyLayout(requireNonNull(version.history().drop()).columns(), List.of());
-        return PastTables.describeVersion(version, snapshot.timeMicros(), last, version.history());
+        return PastTables.describeVersion(
+                PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros()),
+                tableId.equals(snapshot.tableIdsByName().get(name)) ? name : snapshot.getTableName(tableId),
+                names,
+                relation,
+                catalog);
     }
 
     /** No privilege on a dropped table can be revoked, so a reader other than its owner also needs them on its successor. */
@@ -165,7 +186,8 @@ public record PastResolver(
         access.requireHistory(table);
     }
 
-    private PastTable findAtTime(TableDefinition definition, long timeMicros) {
+    private BoundPastTable findAtTime(TableDefinition definition, PastNames names) {
+        long timeMicros = names.timeMicros();
         view.getAccess().requireHistory(definition);
         Catalog catalog = view.getCatalog();
         Table table = catalog.getTable(definition.id());
@@ -185,7 +207,16 @@ public record PastResolver(
             throw PastTables.createError(
                     definition.name(), timeMicros, "that time passed twice, because the cluster's clocks stepped back");
         }
-        return describeVersion(hasTime(catalog, timeMicros) ? catalog : closeTime(timeMicros), table, timeMicros);
+        Catalog source = hasTime(catalog, timeMicros) ? catalog : closeTime(timeMicros);
+        PastTables.Version version = PastTables.findVersion(source, table.getId(), definition.name(), timeMicros);
+        QualifiedName pastName = version.findName(timeMicros);
+        Long tableId = names.findTableId(
+                definition.name(), table.getId(), name -> PastTables.findTableId(source, name, timeMicros));
+        if (!Objects.equals(tableId, table.getId())) {
+            throw PastTables.createError(
+                    definition.name(), timeMicros, "another table had its name then, and this one was " + pastName);
+        }
+        return PastTables.describeVersion(version, pastName, names, definition, catalog);
     }
 
     /** Only a commit shows the managers that the clocks have stepped back. */
@@ -209,14 +240,6 @@ public record PastResolver(
     private Catalog commitNothing() {
         return TeamCarriers.callBlocking(
                 () -> session.getCancellation().awaitFuture(getControlPlane().commitTransaction(List.of(), List.of())));
-    }
-
-    private PastTable describeVersion(Catalog source, Table table, long timeMicros) {
-        return PastTables.describeVersion(
-                PastTables.findVersion(source, table.getId(), table.definition().name(), timeMicros),
-                timeMicros,
-                table.definition(),
-                view.getCatalog().history().getHistory(table));
     }
 
     private long evaluateTime(Expression time) {

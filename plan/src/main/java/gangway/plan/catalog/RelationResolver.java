@@ -27,8 +27,13 @@ public interface RelationResolver {
         return null;
     }
 
-    /** Returns the table that {@code name} means at {@code point}, or null if the statement reads {@link #findRelation} instead. */
-    default @Nullable PastTable findPastTable(QualifiedName name, ReadPoint point) {
+    /**
+     * Returns the table that {@code name} means at {@code point}, or null if the statement reads {@link #findRelation} instead.
+     *
+     * @param reader the view that has {@code name} among its dependencies, or null if the statement has the name
+     */
+    default @Nullable BoundPastTable findPastTable(
+            QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         throw SqlException.createUnsupported("a past read in this context");
     }
 }

@@ -95,6 +95,19 @@ public record ViewDefinition(
                 .toList();
     }
 
+    /** Returns whether {@code other} has each relation that this query reads, with the same original names. */
+    public boolean hasSameBindings(ViewDefinition other) {
+        return listReadDependencies().stream().allMatch(dependency -> {
+            int index = dependencies.indexOf(dependency);
+            int otherIndex = other.dependencies.indexOf(dependency);
+            return otherIndex >= 0
+                    && originalNames.get(index).equals(other.originalNames.get(otherIndex))
+                    && (originalColumnNames.isEmpty()
+                            || other.originalColumnNames.isEmpty()
+                            || originalColumnNames.get(index).equals(other.originalColumnNames.get(otherIndex)));
+        });
+    }
+
     public boolean isWeakDependency(QualifiedName dependency) {
         return !originalColumnNames.isEmpty()
                 && originalColumnNames.get(dependencies.indexOf(dependency)).equals(WEAK_COLUMN_NAMES);

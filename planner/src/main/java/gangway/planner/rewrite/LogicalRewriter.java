@@ -1,10 +1,14 @@
 package gangway.planner.rewrite;
 
+import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
 import gangway.expression.function.RowFailures;
+import gangway.plan.catalog.PastTable;
+import gangway.plan.catalog.TableDefinition;
 import gangway.sql.algebra.ColumnAllocator;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +25,7 @@ public final class LogicalRewriter {
     private final ColumnAllocator allocator;
     private final boolean hasBarrier;
     private final Set<Expression> checkedExpressions = new LinkedHashSet<>();
+    private final List<QueryNode.Scan> pastScans = new ArrayList<>();
 
     private LogicalRewriter(QueryNode tree, Set<Integer> inlinedIds) {
         hasBarrier = BarrierRules.containsBarrier(tree);
@@ -38,6 +43,7 @@ public final class LogicalRewriter {
                     rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree);
             // Only the rewritten trees show which queries are better not shared.
             if (!inlinedIds.addAll(rewriter.sharedQueries.findPartlyReadIds())) {
+                rewriter.pastScans.forEach(scan -> PastTable.rejectAbsentColumns(scan.table(), scan.definitions()));
                 return new LogicalPlan(root, queries, rewriter.allocator, List.copyOf(rewriter.checkedExpressions));
             }
         }
@@ -67,6 +73,11 @@ public final class LogicalRewriter {
                 RowLists.convertToJoins(LimitPushdown.pushLimits(node), allocator), allocator);
         node = ColumnPruner.pruneColumns(node, outputIds);
         sharedQueries.recordReads(node);
+        for (QueryNode.Scan scan : Iterables.filter(QueryNodes.listNodes(node), QueryNode.Scan.class)) {
+            if (scan.table() instanceof TableDefinition table && PastTable.isPastTableId(table.id())) {
+                pastScans.add(scan);
+            }
+        }
         return node;
     }
 }

@@ -10,6 +10,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
+import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
@@ -18,7 +19,6 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.bound.BoundExpression.Column;
 import gangway.sql.bound.BoundItem;
@@ -30,8 +30,11 @@ import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -82,33 +85,80 @@ final class TableAnalyzer {
     private Source readName(FromItem.TableReference reference) {
         for (QualifiedName name : listCandidateNames(reference.name())) {
             Relation present = context.relations.apply(name);
-            PastTable past = findPastTable(name);
+            BoundPastTable past = findPastTable(name);
             if (past != null) {
                 if (present instanceof TableDefinition table && table.id() == past.tableId()) {
                     context.readRelations.add(present);
                 }
-                RelationRows rows = expandRelation(past.definition());
+                RelationRows rows = readPastTable(past, present);
                 return createSource(rows, rows.fields(), name, reference.alias());
             }
             if (present != null) {
                 break;
             }
         }
-        Relation relation = resolveRelation(reference.name());
-        if (reference.version() != null && relation instanceof VirtualTableDefinition) {
-            throw new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE, "system table \"%s\" has no history".formatted(relation.name()));
-        }
-        return readRelation(relation, reference.alias());
+        return readRelation(resolveRelation(reference.name()), reference.alias());
     }
 
-    private @Nullable PastTable findPastTable(QualifiedName name) {
+    /**
+     * The asterisk of a statement has the past columns, and that of a function's body the present ones, which its result type expects.
+     * The other names are hidden fields.
+     */
+    private RelationRows readPastTable(BoundPastTable past, @Nullable Relation present) {
+        List<ColumnDefinition> pastColumns = past.definition().columns();
+        if (present == null || ViewDefinition.isFunction(present)) {
+            return createScan(past.definition(), pastColumns);
+        }
+        boolean showsPresent = scope.isStoredText();
+        RelationRows scan =
+                showsPresent ? scanWithAbsentColumns(past, present) : createScan(past.definition(), pastColumns);
+        List<Field> pastFields = scan.fields().subList(0, pastColumns.size());
+        List<Field> presentFields =
+                List.copyOf(mapPresentFields(past, present, scan).values());
+        List<Field> fields = new ArrayList<>(showsPresent ? presentFields : pastFields);
+        Set<String> names = new HashSet<>(Lists.transform(fields, Field::name));
+        for (Field field : showsPresent ? pastFields : presentFields) {
+            if (names.add(field.name())) {
+                fields.add(new Field(field.name(), field.value(), /* isHidden= */ true));
+            }
+        }
+        return new RelationRows(scan.number(), scan.item(), fields);
+    }
+
+    /** Scans the columns of {@code past}, followed by those of {@code present} that mean none of them. */
+    private RelationRows scanWithAbsentColumns(BoundPastTable past, Relation present) {
+        List<ColumnDefinition> columns = new ArrayList<>(past.definition().columns());
+        present.columns().stream()
+                .filter(column -> past.findColumn(column) == null)
+                .forEach(column -> columns.add(PastTable.createAbsentColumn(column)));
+        return createScan(past.definition(), columns);
+    }
+
+    /** Returns the fields of {@code scan} for the columns of {@code present}, by id and in order. It omits those that the scan lacks. */
+    private Map<Integer, Field> mapPresentFields(BoundPastTable past, Relation present, RelationRows scan) {
+        Map<Integer, Field> fieldsById = new LinkedHashMap<>();
+        int absentIndex = past.definition().columns().size();
+        for (ColumnDefinition column : present.columns()) {
+            Integer pastIndex = past.columnIndexesByPresentId().get(column.id());
+            int index = pastIndex != null ? pastIndex : absentIndex++;
+            if (index < scan.fields().size()) {
+                Expression value = scan.fields().get(index).value();
+                fieldsById.put(column.id(), new Field(column.name(), value));
+                if (value.type().getOid() != column.type().getOid()) {
+                    context.convertedColumnCount++;
+                }
+            }
+        }
+        return fieldsById;
+    }
+
+    private @Nullable BoundPastTable findPastTable(QualifiedName name) {
         RelationResolver resolver = context.pastRelations;
         if (resolver == null) {
             return null;
         }
         ReadPoint point = context.viewPoint != null ? context.viewPoint : resolver.findDefaultPoint();
-        PastTable past = point == null ? null : resolver.findPastTable(name, point);
+        BoundPastTable past = point == null ? null : resolver.findPastTable(name, point, scope.view());
         // A read under an earlier name needs the privileges of a read under the present one.
         if (past != null
                 && !past.definition().name().equals(name)
@@ -143,8 +193,8 @@ final class TableAnalyzer {
 
     /** Reads {@code relation} with the name and the columns that it had when {@code view} was created. */
     private Source readDependency(ViewDefinition view, Relation relation, FromItem.TableReference reference) {
-        PastTable past = findPastTable(relation.name());
-        RelationRows current = expandRelation(past == null ? relation : past.definition());
+        BoundPastTable past = findPastTable(relation.name());
+        RelationRows current = past == null ? expandRelation(relation) : scanWithAbsentColumns(past, relation);
         List<Expression> values = Field.getValues(current.fields());
         context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));
 
@@ -153,15 +203,7 @@ final class TableAnalyzer {
             Streams.forEachPair(
                     relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
         } else {
-            // A past version has the present names, but may have other column ids.
-            for (ColumnDefinition column : relation.columns()) {
-                for (Field field : Field.selectByName(current.fields(), column.name())) {
-                    fieldsById.put(column.id(), field);
-                    if (field.value().type().getOid() != column.type().getOid()) {
-                        context.convertedColumnCount++;
-                    }
-                }
-            }
+            fieldsById.putAll(mapPresentFields(past, relation, current));
         }
 
         List<Field> fields = new ArrayList<>();

@@ -1,0 +1,195 @@
+package gangway.tests.client;
+
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Past reads and {@code RESTORE TABLE} after tables and columns were renamed, replaced or converted. */
+class PastDefinitionTest extends ClientTestBase {
+    /** Replaces the method of the base class. */
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.startWithEnvironment(
+                TestCluster.WITH_QUERY_HISTORY, "--managers", 1, "--coordinators", 2, "--workers", 2);
+    }
+
+    @Test
+    void readsAColumnThatWasReplacedByACopy() throws SQLException {
+        String viewSql = "CREATE VIEW posting_totals AS SELECT account, sum(amount) FROM postings GROUP BY account";
+        client.execute(
+                "CREATE TABLE postings (account varchar(4), amount int) DISTRIBUTED RANDOMLY",
+                "INSERT INTO postings VALUES ('4000', 100)",
+                viewSql);
+        List<String> points = capturePoints("copied", "postings");
+        client.execute(
+                "ALTER TABLE postings ADD account_new varchar(10)",
+                "UPDATE postings SET account_new = account || '-1'",
+                "ALTER TABLE postings DROP account CASCADE",
+                "ALTER TABLE postings RENAME account_new TO account",
+                viewSql);
+
+        for (String point : points) {
+            otherClient.assertRows("SELECT * FROM postings " + point, "4000|100");
+            otherClient.assertRows("SELECT * FROM posting_totals " + point, "4000|100");
+        }
+        client.execute("RESTORE TABLE postings FOR SNAPSHOT copied");
+        client.assertRows("TABLE posting_totals", "4000|100");
+    }
+
+    @Test
+    void keepsTheNamesAndTypesOfItsColumns() throws SQLException {
+        client.execute(
+                "CREATE TABLE entries AS SELECT 1 AS debit, 2 AS credit, 3 AS fee",
+                "CREATE VIEW earlier_debits AS SELECT debit FROM entries");
+        List<String> points = capturePoints("swapped", "entries");
+        client.execute(
+                "BEGIN",
+                "ALTER TABLE entries RENAME debit TO interim",
+                "ALTER TABLE entries RENAME credit TO debit",
+                "ALTER TABLE entries RENAME interim TO credit",
+                "ALTER TABLE entries ALTER fee TYPE bigint",
+                "ALTER TABLE entries RENAME fee TO charge");
+        client.assertRows("SELECT debit, credit FROM entries FOR SNAPSHOT swapped", "1|2");
+        client.execute("COMMIT", "CREATE VIEW later_debits AS SELECT debit FROM entries");
+
+        for (String point : points) {
+            otherClient.assertRows(
+                    "SELECT to_json(e), charge, sum(fee) OVER () / 2 FROM entries %s e".formatted(point),
+                    "{\"debit\":1,\"credit\":2,\"fee\":3}|3|1");
+            otherClient.assertRows("SELECT * FROM earlier_debits " + point, "1");
+            otherClient.assertRows("SELECT * FROM later_debits " + point, "1");
+        }
+        client.execute(
+                "ALTER TABLE entries SET (history_retention = '0')", "ALTER TABLE entries RENAME charge TO toll");
+        otherClient.assertRows("SELECT debit, fee FROM entries FOR SNAPSHOT swapped", "1|3");
+    }
+
+    @Test
+    void refusesOnlyTheReadsThatNeedALaterColumn() throws SQLException {
+        client.execute("CREATE TABLE invoices AS SELECT 5 AS amount");
+        List<String> points = capturePoints("narrow", "invoices");
+        client.execute(
+                "ALTER TABLE invoices ADD cents int DEFAULT 0",
+                "UPDATE invoices SET cents = 100 * amount",
+                "CREATE VIEW all_invoices AS WITH source AS (TABLE invoices) TABLE source",
+                "CREATE FUNCTION list_invoices() RETURNS SETOF invoices LANGUAGE sql STABLE AS 'TABLE invoices'");
+
+        for (String point : points) {
+            client.assertRows("SELECT sum(amount) FROM all_invoices " + point, "5");
+            client.assertError("42703", "SELECT cents FROM invoices " + point);
+            client.assertError("42703", "SELECT sum(cents) FROM all_invoices " + point);
+            client.assertError("42703", "SELECT count(*) FROM all_invoices %s WHERE cents = 0".formatted(point));
+        }
+        client.execute("SET gangway.snapshot = narrow");
+        client.assertRows("SELECT amount FROM list_invoices()", "5");
+    }
+
+    @Test
+    void keepsTheNamesOfRotatedTables() throws SQLException {
+        String viewSql = "CREATE VIEW %s AS SELECT (TABLE current_month) AS a, (TABLE previous_month) AS b";
+        client.execute(
+                "CREATE TABLE current_month AS SELECT 100 AS amount",
+                "CREATE TABLE previous_month AS SELECT 7 AS amount",
+                "CREATE VIEW earlier_view AS TABLE current_month");
+        String time = capturePoints("rotated", "current_month, previous_month").getLast();
+        client.execute(
+                "DROP TABLE previous_month",
+                "ALTER TABLE current_month RENAME TO previous_month",
+                "CREATE TABLE current_month (amount int)",
+                viewSql.formatted("later_view"));
+
+        otherClient.assertError("72000", "SELECT * FROM previous_month " + time);
+        otherClient.assertRows("SELECT * FROM earlier_view " + time, "100");
+        otherClient.execute("SET gangway.snapshot = rotated");
+        otherClient.assertRows("SELECT (TABLE current_month), (TABLE previous_month)", "100|7");
+        otherClient.assertRows("SELECT * FROM earlier_view, later_view", "100|100|7");
+        client.execute(
+                "ALTER TABLE previous_month RENAME TO archived_month",
+                "ALTER TABLE current_month RENAME TO previous_month");
+        otherClient.assertRows("SELECT * FROM earlier_view, later_view", "100|100|7");
+        client.execute("RESTORE TABLE previous_month FOR SNAPSHOT rotated");
+        client.assertRows("TABLE previous_month", "7");
+    }
+
+    @Test
+    void restoresTheValuesOfAReplacedTableExactly() throws SQLException {
+        client.execute(
+                "CREATE TABLE charges (id serial, code int, amount numeric(10, 2), posted_at timestamp, note text)",
+                "INSERT INTO charges (code, amount, posted_at, note) VALUES (40, 100.55, '2020-01-01 12:34', 'disputed')",
+                "CREATE SNAPSHOT replaced FOR TABLE charges",
+                "DROP TABLE charges",
+                "CREATE TABLE charges (id serial, code serial, amount int, posted_at date, region text DEFAULT 'north')");
+
+        client.execute("RESTORE TABLE charges FOR SNAPSHOT replaced");
+
+        client.assertRows("TABLE charges", "1|40|100.55|2020-01-01 12:34:00|north|disputed");
+        client.assertRows("INSERT INTO charges DEFAULT VALUES RETURNING id > 1, code > 40", "t|t");
+    }
+
+    @Test
+    void restoresALaterColumnWithTheValueThatItGaveToTheRows() throws SQLException {
+        client.execute(
+                "CREATE TABLE orders (id int) WITH (shards = 2)",
+                "INSERT INTO orders VALUES (1)",
+                "CREATE SNAPSHOT before_fee FOR TABLE orders",
+                "ALTER TABLE orders SET (shards = 3)",
+                "ALTER TABLE orders ADD fee int DEFAULT 5, ADD tags text[] NOT NULL DEFAULT '{a}', ADD line serial",
+                "ALTER TABLE orders ALTER fee DROP DEFAULT, ALTER tags DROP DEFAULT",
+                "ALTER TABLE orders ALTER fee TYPE numeric(10, 2)");
+
+        client.execute("RESTORE TABLE orders FOR SNAPSHOT before_fee");
+
+        client.assertRows("SELECT id, fee, tags, line IS NULL FROM orders", "1|5|{a}|f");
+    }
+
+    @Test
+    void readsTheQueryHistoryInASnapshotAndNoSystemTable() throws SQLException {
+        client.execute("SELECT 'audited' FROM gangway.query_history", "CREATE VIEW node_list AS TABLE gangway.nodes");
+        String sql = "SELECT count(*) FROM gangway.%s WHERE sql LIKE 'SELECT ''audited''%%'";
+        client.waitForRows(sql.formatted("query_history"), "1");
+        client.execute(
+                "CREATE SNAPSHOT audit FOR TABLE gangway.stored_statements",
+                "DELETE FROM gangway.stored_statements WHERE sql LIKE 'SELECT ''audited''%'");
+
+        client.assertRows(sql.formatted("stored_statements FOR SNAPSHOT audit"), "1");
+        client.assertRows(sql.formatted("query_history FOR SNAPSHOT audit"), "1");
+        client.assertError("42704", sql.formatted("query_history FOR SNAPSHOT undefined"));
+        client.assertError("72000", "SELECT * FROM gangway.login_history FOR SNAPSHOT audit");
+        client.assertError("42809", "SELECT * FROM node_list FOR SNAPSHOT audit");
+        client.execute("SET gangway.snapshot = audit", "TABLE node_list", "DROP SNAPSHOT audit");
+    }
+
+    @Test
+    void recordsTheReadOfADroppedTableUnderItsName() throws SQLException {
+        client.execute(
+                "CREATE TABLE salaries AS SELECT 9 AS amount",
+                "CREATE SNAPSHOT paid FOR TABLE salaries",
+                "ALTER TABLE salaries RENAME TO old_salaries",
+                "DROP TABLE old_salaries");
+
+        client.assertRows("SELECT amount FROM salaries FOR SNAPSHOT paid", "9");
+
+        client.waitForRows(
+                "SELECT tables_read FROM gangway.query_history WHERE sql LIKE 'SELECT amount FROM salaries%'",
+                "{public.salaries}");
+    }
+
+    @Test
+    void refusesToDropATableInTheTransactionOfItsSnapshot() throws SQLException {
+        client.execute("CREATE TABLE reloaded AS SELECT 1 AS id", "BEGIN", "CREATE SNAPSHOT early FOR TABLE reloaded");
+
+        client.assertError("55006", "DROP TABLE reloaded");
+
+        client.execute("ROLLBACK", "CREATE SNAPSHOT early FOR TABLE reloaded", "DROP TABLE reloaded");
+        client.assertRows("TABLE reloaded FOR SNAPSHOT early", "1");
+    }
+
+    /** Creates a snapshot, and returns the clauses that read it and its time. */
+    private List<String> capturePoints(String snapshotName, String tableNames) throws SQLException {
+        client.execute("CREATE SNAPSHOT %s FOR TABLE %s".formatted(snapshotName, tableNames));
+        return List.of("FOR SNAPSHOT " + snapshotName, TimeTravelTest.captureTime(client));
+    }
+}
