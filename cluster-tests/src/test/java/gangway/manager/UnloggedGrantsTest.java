@@ -64,7 +64,7 @@ final class UnloggedGrantsTest {
             waitUntilAsserted(() -> {
                 // Its registration is the first entry of this release.
                 addresses.forEach(address ->
-                        coordinator.send(address, new ManagerMessage.Renewal(identity, 0, 0, 0, false, 0, 0)));
+                        coordinator.send(address, new ManagerMessage.Renewal(identity, 0, 0, 0, false, 0, 0, null)));
                 StoredState state = new RaftFiles(directory.resolve("2"), List.of())
                         .readContents()
                         .state();
@@ -114,6 +114,7 @@ final class UnloggedGrantsTest {
                         state.history(),
                         state.absentManagers(),
                         state.clusterVersion(),
-                        state.stateHash())));
+                        state.stateHash(),
+                        state.stateLimits())));
     }
 }

@@ -43,7 +43,8 @@ final class LargeCommitTest {
     void refusesACommitThatTheSmallestManagerCannotHold() {
         first.performEffects(first.controller.onMessage(
                 "follower",
-                new CoordinatorMessage.RenewalReply("follower", null, null, 9 << 20, 0, ClusterVersion.SUPPORTED, true),
+                new CoordinatorMessage.RenewalReply(
+                        "follower", null, null, 9 << 20, 0, ClusterVersion.SUPPORTED, true, null),
                 cluster.getNowMillis()));
 
         first.performEffects(startCommit(first, LARGE_CHANGES));
@@ -87,7 +88,7 @@ final class LargeCommitTest {
         first.performEffects(first.controller.onMessage(
                 "leader",
                 new CoordinatorMessage.RenewalReply(
-                        "leader", null, null, Long.MAX_VALUE, sentId, ClusterVersion.SUPPORTED, true),
+                        "leader", null, null, Long.MAX_VALUE, sentId, ClusterVersion.SUPPORTED, true, null),
                 cluster.getNowMillis()));
 
         first.performEffects(first.controller.withdrawCommit(sentId, error));
@@ -117,7 +118,7 @@ final class LargeCommitTest {
         List<ManagerMessage> messages = listMessages(first.controller.onMessage(
                 "leader",
                 new CoordinatorMessage.RenewalReply(
-                        "leader", null, null, Long.MAX_VALUE, requestId, ClusterVersion.SUPPORTED, true),
+                        "leader", null, null, Long.MAX_VALUE, requestId, ClusterVersion.SUPPORTED, true, null),
                 cluster.getNowMillis()));
 
         assertThat(messages).hasExactlyElementsOfTypes(ManagerMessage.Renewal.class, CommandBatch.class);

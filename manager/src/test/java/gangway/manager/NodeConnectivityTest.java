@@ -10,8 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class NodeConnectivityTest {
-    private static final ManagerMessage RENEWAL =
-            new ManagerMessage.Renewal(new CoordinatorIdentity("coordinator", 1, "address"), 0, 0, 0, false, 0, 0);
+    private static final ManagerMessage RENEWAL = new ManagerMessage.Renewal(
+            new CoordinatorIdentity("coordinator", 1, "address"), 0, 0, 0, false, 0, 0, null);
     private static final ManagerMessage HEARTBEAT =
             new ManagerMessage.Heartbeat(new WorkerIdentity("worker", 1, "address", "host", 8, 1), 0, 0, false, null);
 

@@ -28,6 +28,7 @@ final class SnapshotConverter {
                 null,
                 Map.of(),
                 0,
-                0);
+                0,
+                null);
     }
 }

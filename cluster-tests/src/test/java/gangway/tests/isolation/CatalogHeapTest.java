@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Grows the catalog beyond a manager's heap, in commits that are each within the limit. */
 final class CatalogHeapTest {
@@ -16,7 +15,6 @@ final class CatalogHeapTest {
     private static final String COMMENT = "x".repeat(500_000);
 
     @Test
-    @ExpectedToFail(value = "FG2", withExceptions = AssertionError.class)
     void refusesAnAdministratorsDefinitionsBeforeTheManagerExits() throws Exception {
         try (TestCluster cluster = TestCluster.startWithEnvironment(
                 Map.of("GANGWAY_MANAGER_JAVA_OPTIONS", "-Xms64m -Xmx128m"),

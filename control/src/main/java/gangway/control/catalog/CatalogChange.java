@@ -301,6 +301,10 @@ public sealed interface CatalogChange {
     /** Raises {@link TableHistory#horizonMicros}. The leader issues it. */
     record ExpireHistory(Map<Long, Long> horizonsByTableId) implements HistoryChange {}
 
+    /** Removes the statistics of the tables' ended epochs; see {@link PastStatistics}. The leader issues it. */
+    @SinceVersion(2)
+    record DiscardPastStatistics(List<Long> tableIds) implements HistoryChange {}
+
     /** Gives up the history of a table, which may have been dropped. It fails if a snapshot holds rows that the table has lost. */
     record EraseHistory(long tableId) implements HistoryChange {}
 

@@ -59,17 +59,14 @@ public record CatalogChunk(
                 catalog.history().withEntries(Map.of(), Map.of()),
                 catalog.external());
         ChunkList list = new ChunkList(base);
-        list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
-        list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
+        list.addEntries(catalog.schemas(), CatalogChunk::schemas, EncodedSizes::estimateValue);
+        list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, EncodedSizes::estimateValue);
         list.addEntries(catalog.tables(), CatalogChunk::tables, EncodedSizes::estimateTable);
-        list.addEntries(catalog.groups(), CatalogChunk::groups, EncodedSizes::estimateGroup);
-        list.addEntries(catalog.views(), CatalogChunk::views, view -> EncodedSizes.estimateView(view.definition()));
-        list.addEntries(catalog.users(), CatalogChunk::users, _ -> 2 * EncodedSizes.RECORD_BYTES);
-        list.addEntries(catalog.history().tables(), CatalogChunk::histories, EncodedSizes::estimateHistory);
-        list.addEntries(
-                catalog.history().snapshots(),
-                CatalogChunk::snapshots,
-                snapshot -> EncodedSizes.RECORD_BYTES * snapshot.tableIds().length);
+        list.addEntries(catalog.groups(), CatalogChunk::groups, EncodedSizes::estimateValue);
+        list.addEntries(catalog.views(), CatalogChunk::views, EncodedSizes::estimateValue);
+        list.addEntries(catalog.users(), CatalogChunk::users, EncodedSizes::estimateValue);
+        list.addEntries(catalog.history().tables(), CatalogChunk::histories, EncodedSizes::estimateValue);
+        list.addEntries(catalog.history().snapshots(), CatalogChunk::snapshots, EncodedSizes::estimateValue);
         return list.chunks;
     }
 

@@ -90,6 +90,18 @@ public record Epoch(
                 earlierNames);
     }
 
+    Epoch withTable(Table newTable) {
+        return new Epoch(
+                startMicros,
+                endMicros,
+                newTable,
+                deletedRows,
+                peakRowCount,
+                additionMicrosByColumnId,
+                isPopulated,
+                earlierNames);
+    }
+
     Epoch withDeletedRows(DeletedRows newDeletedRows) {
         return new Epoch(
                 startMicros,

@@ -42,6 +42,9 @@ record HistoryEditor(CatalogDraft draft) {
                 }));
             case CatalogChange.EraseHistory(long tableId) ->
                 editTable(tableId, table -> history.eraseRows(table, table.drop == null ? "vacuum" : "purge"));
+            case CatalogChange.DiscardPastStatistics(List<Long> tableIds) ->
+                tableIds.forEach(tableId -> editTable(
+                        tableId, table -> PastStatistics.discardStatistics(table.epochs, draft.tables.get(tableId))));
             case CatalogChange.LinkColumn link ->
                 editTable(link.tableId(), table -> table.linkColumn(link.columnId(), link.earlierColumnId()));
             case CatalogChange.UndropTable(CatalogChange.CreateTable creation) -> undropTable(creation);

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
@@ -24,8 +23,8 @@ import java.util.function.ToLongFunction;
 public final class HistoryExpiry {
     private static final int MAX_CHANGED_TABLE_COUNT = 4096;
 
-    /** The ended epochs that no snapshot holds may take this much more of the catalog than the existing tables. */
-    private static final long MAX_SPARE_CATALOG_BYTES = 64 << 20;
+    /** The managers admit no query while they apply a change. */
+    private static final int MAX_DISCARDING_TABLE_COUNT = 512;
 
     /** The part of its history that a team loses in each round while a worker is short of space. */
     private static final int SHORTAGE_DIVISOR = 4;
@@ -36,8 +35,17 @@ public final class HistoryExpiry {
         SEGMENTS
     }
 
+    /**
+     * What the history must give up, so that the replicated state stays within its limit.
+     *
+     * @param excessBytesByTeam as {@link StateSizes} measures them
+     */
+    public record MemoryShortage(boolean discardsStatistics, Map<String, Long> excessBytesByTeam) {
+        public static final MemoryShortage NONE = new MemoryShortage(false, Map.of());
+    }
+
     /** An ended epoch or a history write, which a horizon of {@code endMicros} removes or reduces to the rows of snapshots. */
-    private record Item(long tableId, long endMicros, long byteCount, long segmentCount, long catalogBytes) {}
+    private record Item(long tableId, long endMicros, long byteCount, long segmentCount, Object metadata) {}
 
     private final Catalog catalog;
     private final Map<Long, Long> horizonsByTableId = new TreeMap<>();
@@ -49,14 +57,19 @@ public final class HistoryExpiry {
     }
 
     /** {@code shortages} has the resources that some worker has nearly used up. */
-    public List<CatalogChange> planExpiry(long nowMicros, Set<Resource> shortages) {
+    public List<CatalogChange> planExpiry(long nowMicros, Set<Resource> shortages, MemoryShortage memory) {
         Map<String, List<Long>> tableIdsByOwner = new TreeMap<>();
         Map<String, Long> bytesByOwner = new TreeMap<>();
-        long catalogBytes = 0;
+        List<Long> discardingTableIds = new ArrayList<>();
         for (Map.Entry<Long, TableHistory> entry : catalog.history().tables().entrySet()) {
             TableHistory history = entry.getValue();
             if (history.epochs().getFirst().table() != null || history.byteCount() > 0) {
-                catalogBytes += EncodedSizes.estimateHistory(history);
+                if (memory.discardsStatistics()
+                        && discardingTableIds.size() < MAX_DISCARDING_TABLE_COUNT
+                        && PastStatistics.canDiscardStatistics(
+                                history.epochs(), catalog.tables().get(entry.getKey()))) {
+                    discardingTableIds.add(entry.getKey());
+                }
                 tableIdsByOwner
                         .computeIfAbsent(history.owner(), _ -> new ArrayList<>())
                         .add(entry.getKey());
@@ -80,22 +93,26 @@ public final class HistoryExpiry {
             expireLargestTeam(
                     tableIdsByOwner,
                     resource == Resource.DISK ? Item::byteCount : Item::segmentCount,
-                    (teamSize, _) -> Math.ceilDiv(teamSize, SHORTAGE_DIVISOR),
                     resource == Resource.DISK ? "a worker is short of space" : "a worker has too many segments");
         }
-        if (catalogBytes > MAX_SPARE_CATALOG_BYTES) {
-            long maxBytes = MAX_SPARE_CATALOG_BYTES
-                    + catalog.tables().values().stream()
-                            .mapToLong(EncodedSizes::estimateTable)
-                            .sum();
-            expireLargestTeam(
-                    tableIdsByOwner,
-                    Item::catalogBytes,
-                    (_, totalBytes) -> totalBytes - maxBytes,
-                    "dropped and truncated tables fill the catalog");
-        }
+        // The loss of statistics may end the shortage.
+        (discardingTableIds.size() < MAX_DISCARDING_TABLE_COUNT ? memory : MemoryShortage.NONE)
+                .excessBytesByTeam()
+                .forEach((owner, excessBytes) -> expireOldest(
+                        owner,
+                        listItems(tableIdsByOwner.getOrDefault(owner, List.of())),
+                        item -> StateSizes.measureValue(item.metadata()),
+                        excessBytes,
+                        "it has reached its share of the cluster's metadata"));
         catalog.groups().values().forEach(this::expireLostFiles);
-        return horizonsByTableId.isEmpty() ? List.of() : List.of(new CatalogChange.ExpireHistory(horizonsByTableId));
+        List<CatalogChange> changes = new ArrayList<>();
+        if (!horizonsByTableId.isEmpty()) {
+            changes.add(new CatalogChange.ExpireHistory(horizonsByTableId));
+        }
+        if (!discardingTableIds.isEmpty()) {
+            changes.add(new CatalogChange.DiscardPastStatistics(discardingTableIds));
+        }
+        return changes;
     }
 
     private void expireByTime(long tableId, TableHistory history, long horizonMicros) {
@@ -109,12 +126,8 @@ public final class HistoryExpiry {
         }
     }
 
-    /** {@code computeExcess} gets the sizes of the largest team and of all teams. */
     private void expireLargestTeam(
-            Map<String, List<Long>> tableIdsByOwner,
-            ToLongFunction<Item> measure,
-            LongBinaryOperator computeExcess,
-            String reason) {
+            Map<String, List<Long>> tableIdsByOwner, ToLongFunction<Item> measure, String reason) {
         Map<String, List<Item>> itemsByOwner = new TreeMap<>(Maps.transformValues(tableIdsByOwner, this::listItems));
         Map<String, Long> sizesByOwner = new TreeMap<>(Maps.transformValues(
                 itemsByOwner, items -> items.stream().mapToLong(measure).sum()));
@@ -124,11 +137,7 @@ public final class HistoryExpiry {
                     largest.getKey(),
                     requireNonNull(itemsByOwner.get(largest.getKey())),
                     measure,
-                    computeExcess.applyAsLong(
-                            largest.getValue(),
-                            sizesByOwner.values().stream()
-                                    .mapToLong(size -> size)
-                                    .sum()),
+                    Math.ceilDiv(largest.getValue(), SHORTAGE_DIVISOR),
                     reason);
         }
     }
@@ -165,10 +174,8 @@ public final class HistoryExpiry {
                             epoch.endMicros(),
                             epoch.table().writes().getByteCount(),
                             countSegments(epoch.table().writes().getContents().writes()),
-                            EncodedSizes.estimateEndedTable(epoch.table())
-                                    + (epoch.endMicros() == history.lastDeletionMicros()
-                                            ? EncodedSizes.estimateDrop(history)
-                                            : 0)));
+                            Arrays.asList(
+                                    epoch, epoch.endMicros() == history.lastDeletionMicros() ? history.drop() : null)));
                 }
                 for (Write write : epoch.deletedRows().listWrites()) {
                     tableItems.add(new Item(
@@ -176,7 +183,7 @@ public final class HistoryExpiry {
                             epoch.deletedRows().getMaxDeletionMicros(write),
                             write.countBytes(),
                             countSegments(List.of(write)),
-                            0));
+                            write));
                 }
             }
             tableItems.stream()

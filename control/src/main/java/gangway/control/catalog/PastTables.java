@@ -170,7 +170,11 @@ public final class PastTables {
             tables = tables.plus(
                     past.definition().id(),
                     stored.withDefinition(PastTable.copyDefinition(past.definition(), past.tableId()))
-                            .withData(writes, stored.statistics(), stored.dataVersion()));
+                            .withData(
+                                    writes,
+                                    PastStatistics.selectStatistics(
+                                            version, source.tables().get(past.tableId())),
+                                    stored.dataVersion()));
             PlacementGroup group = source.groups().get(stored.groupId());
             if (group != null || !groups.containsKey(stored.groupId())) {
                 groups = groups.plus(stored.groupId(), group != null ? group : placeEmptyGroup(source, stored));

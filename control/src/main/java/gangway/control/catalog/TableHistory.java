@@ -34,7 +34,11 @@ public record TableHistory(
 
     /** The name, the columns and the attributes that a table had when it was dropped. They outlast its last epoch. */
     public record Drop(
-            long timeMicros, QualifiedName name, List<ColumnDefinition> columns, ObjectAttributes attributes) {}
+            long timeMicros, QualifiedName name, List<ColumnDefinition> columns, ObjectAttributes attributes) {
+        Drop withColumns(List<ColumnDefinition> newColumns) {
+            return new Drop(timeMicros, name, newColumns, attributes);
+        }
+    }
 
     static TableHistory createEmpty(Table table, long startMicros) {
         return new TableHistory(

@@ -22,7 +22,7 @@ public final class WriteHistoryIndex {
     private static final long MAX_BYTES = 64 << 20;
 
     /** A reduction visits all histories, so it frees enough to be rare. */
-    private static final long TARGET_BYTES = 48 << 20;
+    private static final int TARGET_PERCENT = 75;
 
     private record Reduction(CatalogChange change, long freedBytes) {}
 
@@ -45,6 +45,10 @@ public final class WriteHistoryIndex {
 
     public WriteHistoryIndex(Catalog catalog) {
         catalog.tables().keySet().forEach(tableId -> updateTable(catalog, tableId));
+    }
+
+    public long getTotalBytes() {
+        return totalBytes;
     }
 
     /** Follows {@code changes}, whose result is {@code catalog}. */
@@ -79,13 +83,16 @@ public final class WriteHistoryIndex {
     }
 
     /**
-     * Returns the changes that bring the total to {@link #TARGET_BYTES} if it exceeds {@link #MAX_BYTES}. Each reduces the
+     * Returns the changes that bring the total to {@link #TARGET_PERCENT} of its limit if it exceeds that limit. Each reduces the
      * histories of the owner that then has the most, so an owner within an equal share of the target loses nothing.
      *
+     * @param availableBytes the limit, if it is below {@link #MAX_BYTES}
      * @param getReadVersions returns, for each table that has an open write, the oldest version that one has read
      */
-    public List<CatalogChange> planReductions(Catalog catalog, Supplier<Map<Long, Long>> getReadVersions) {
-        if (totalBytes <= MAX_BYTES) {
+    public List<CatalogChange> planReductions(
+            Catalog catalog, long availableBytes, Supplier<Map<Long, Long>> getReadVersions) {
+        long maxBytes = Math.min(MAX_BYTES, availableBytes);
+        if (totalBytes <= maxBytes) {
             return List.of();
         }
         Map<Long, Long> readVersionsByTableId = getReadVersions.get();
@@ -102,7 +109,7 @@ public final class WriteHistoryIndex {
                         .thenComparing(histories -> histories.owner));
         owners.addAll(historiesByOwner.values());
         List<CatalogChange> changes = new ArrayList<>();
-        for (long remainingBytes = totalBytes; remainingBytes > TARGET_BYTES; ) {
+        for (long remainingBytes = totalBytes; remainingBytes > maxBytes * TARGET_PERCENT / 100; ) {
             OwnerHistories largest = owners.remove();
             if (largest.reductions.isEmpty()) {
                 largest.reductions.addAll(listReductions(largest.tables, catalog.version(), readVersionsByTableId));

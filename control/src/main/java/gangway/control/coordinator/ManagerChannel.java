@@ -8,6 +8,7 @@ import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Event;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.StateLimits;
 import gangway.control.protocol.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +113,17 @@ final class ManagerChannel {
         return contactsByAddress.values().stream()
                 .mapToLong(contact -> contact.reply().maxCommitBytes())
                 .reduce(CommandBatch.MAX_COMMIT_BYTES, Math::min);
+    }
+
+    /** Returns the limits of this coordinator's heap and of every manager that has reported some, or null if none has. */
+    private @Nullable StateLimits findStateLimits() {
+        long catalogBytes = StateLimits.computeLimitBytes(Runtime.getRuntime().maxMemory());
+        return contactsByAddress.values().stream()
+                .map(contact -> contact.reply().stateLimits())
+                .filter(Objects::nonNull)
+                .reduce(StateLimits::intersectWith)
+                .map(new StateLimits(StateLimits.NO_LIMIT, catalogBytes)::intersectWith)
+                .orElse(null);
     }
 
     /** Makes the renewals ask for permission to send {@code commit}, or for none if it is null. */
@@ -245,7 +258,14 @@ final class ManagerChannel {
         // A renewal before the registration only requests it, so the next tick sends another.
         nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
         var renewal = new ManagerMessage.Renewal(
-                identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap, largeCommitId, largeCommitBytes);
+                identity,
+                clusterId,
+                coordinatorId,
+                receivedEventNumber,
+                hasEventGap,
+                largeCommitId,
+                largeCommitBytes,
+                findStateLimits());
         for (String address : managerAddresses) {
             effects.accept(new CoordinatorEffect.SendToManager(address, renewal));
         }

@@ -73,11 +73,13 @@ final class ExpiryScheduler {
         if (!catalog.history().tables().isEmpty()) {
             long nowMicros = estimateNowMicros(catalog.history().clock(), timeMillis);
             List<String> warnings = new ArrayList<>();
+            HistoryExpiry.MemoryShortage memory = context.state.getMemory().findShortage(context.getOwnLimits());
             runningRound = new Round(
                     context.leaderTerm,
                     warnings,
                     CompletableFuture.supplyAsync(
-                            () -> new HistoryExpiry(catalog, warnings::add).planExpiry(nowMicros, freedResources),
+                            () -> new HistoryExpiry(catalog, warnings::add)
+                                    .planExpiry(nowMicros, freedResources, memory),
                             executor));
         }
     }

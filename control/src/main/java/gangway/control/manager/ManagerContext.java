@@ -1,6 +1,7 @@
 package gangway.control.manager;
 
 import gangway.control.protocol.RecoveryPins;
+import gangway.control.protocol.StateLimits;
 import gangway.control.state.ClusterStateMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,15 @@ final class ManagerContext {
 
     RecoveryPins recoveryPins = RecoveryPins.NONE;
 
+    long heapBytes = Runtime.getRuntime().maxMemory();
+
     ManagerContext(Consumer<String> warnings) {
         this.warnings = warnings;
+    }
+
+    /** Returns the limits that follow from this manager's heap alone. */
+    StateLimits getOwnLimits() {
+        return new StateLimits(StateLimits.computeLimitBytes(heapBytes), StateLimits.NO_LIMIT);
     }
 
     boolean isLeader() {

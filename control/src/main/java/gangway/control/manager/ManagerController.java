@@ -62,6 +62,7 @@ public final class ManagerController {
     private final CatalogServer catalogServer;
     private final LoadRelay loadRelay;
     private final LargeCommitQueue largeCommits;
+    private final StateLimitMonitor stateLimits;
 
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
     private long clusterTimeOffsetMillis = Long.MIN_VALUE;
@@ -94,6 +95,7 @@ public final class ManagerController {
         loadRelay = new LoadRelay(context);
 
         largeCommits = new LargeCommitQueue(context);
+        stateLimits = new StateLimitMonitor(context);
         this.name = name;
         this.backgroundExecutor = backgroundExecutor;
         context.state.setBackgroundExecutor(backgroundExecutor);
@@ -134,12 +136,14 @@ public final class ManagerController {
                         name,
                         ReleaseVersion.CURRENT,
                         context.isLeader() ? health : null,
-                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COMMIT_BYTE,
+                        computeMaxCommitBytes(),
                         largeCommits.onRenewal(renewal, timeMillis),
                         ClusterVersion.SUPPORTED,
-                        isCaughtUp);
+                        isCaughtUp,
+                        ClusterVersion.isActive(2) ? context.getOwnLimits() : null);
                 context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 coordinatorMonitor.onRenewal(renewal, timeMillis);
+                stateLimits.onRenewal(renewal);
             }
             case ManagerMessage.Read read -> {
                 if (context.state.getStateIndex() >= read.minStateIndex()) {
@@ -191,6 +195,7 @@ public final class ManagerController {
             coordinatorMonitor.checkLeases(timeMillis);
             workerMonitor.checkWorkers(timeMillis);
             catalogServer.removeIdleTransfers(timeMillis);
+            stateLimits.proposeLimits();
             updateHealth(nowMillis);
             context.forecasts.onTick(context.state, nowMillis);
         } else if (hasNewEvidence) {
@@ -245,6 +250,11 @@ public final class ManagerController {
      */
     public void foundAtNewestVersion() {
         initialClusterVersion = ClusterVersion.SUPPORTED.newest();
+    }
+
+    /** Replaces the JVM's maximum as the heap from which this manager derives its limits. */
+    public void setHeapBytes(long heapBytes) {
+        context.heapBytes = heapBytes;
     }
 
     /** Lets a forced recovery replay a log that no available release reproduces exactly. */
@@ -319,6 +329,14 @@ public final class ManagerController {
     /** No node of this release can register before the first entry has set the cluster version, unless it supports the first. */
     private boolean isFirstEntryDue() {
         return context.state.getClusterId() == 0 && !ClusterVersion.SUPPORTED.contains(ClusterVersion.FIRST);
+    }
+
+    /** A commit is decoded and applied before it can be refused, so it must fit beside the state. */
+    private long computeMaxCommitBytes() {
+        long stateBytes = Math.min(
+                context.state.getMemory().getDurableBytes(),
+                context.getOwnLimits().stateBytes());
+        return (context.heapBytes - stateBytes) / HEAP_BYTES_PER_COMMIT_BYTE;
     }
 
     private void checkStateHash(long leaderHash) {

@@ -1,6 +1,7 @@
 package gangway.control.protocol;
 
 import gangway.columnar.ClusterVersion;
+import gangway.columnar.SinceVersion;
 import gangway.control.catalog.CatalogChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public sealed interface CoordinatorMessage {
      * @param maxCommitBytes the largest estimated size of a commit that this manager's heap can hold
      * @param permittedCommitId the renewal's {@code largeCommitId} if the coordinator may send that commit, otherwise 0
      * @param isCaughtUp whether this manager votes, and follows a leader or is one
+     * @param stateLimits those that follow from this manager's heap
      */
     record RenewalReply(
             String managerName,
@@ -39,7 +41,8 @@ public sealed interface CoordinatorMessage {
             long maxCommitBytes,
             long permittedCommitId,
             ClusterVersion.Range supportedVersions,
-            boolean isCaughtUp)
+            boolean isCaughtUp,
+            @SinceVersion(2) @Nullable StateLimits stateLimits)
             implements CoordinatorMessage {}
 
     /** The leader's verdict has changed. */

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.columnar.SinceVersion;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.WorkerIdentity;
 import java.util.List;
@@ -14,7 +15,8 @@ public sealed interface LogRecord
                 LogRecord.ChangeCatalog,
                 LogRecord.ReportLostHistory,
                 LogRecord.SetAbsentManagers,
-                LogRecord.SetAuditLimit {
+                LogRecord.SetAuditLimit,
+                LogRecord.SetStateLimits {
 
     record RegisterCoordinator(CoordinatorIdentity identity) implements LogRecord {}
 
@@ -34,4 +36,7 @@ public sealed interface LogRecord
 
     /** The most bytes of query history that a team may have stored. */
     record SetAuditLimit(long limitBytes) implements LogRecord {}
+
+    @SinceVersion(2)
+    record SetStateLimits(StateLimits limits) implements LogRecord {}
 }

@@ -1,6 +1,7 @@
 package gangway.control.protocol;
 
 import com.google.common.collect.Sets;
+import gangway.columnar.SinceVersion;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.Worker;
@@ -31,6 +32,7 @@ public sealed interface ManagerMessage
      * @param hasEventGap whether events arrived out of order, so that the leader should send them again
      * @param largeCommitId the request id of the coordinator's first unfinished large commit, or 0
      * @param largeCommitBytes the estimated size of that commit once the leader has permitted it, otherwise 0
+     * @param stateLimits those that follow from the heaps of the coordinator and of the managers that it knows
      */
     record Renewal(
             CoordinatorIdentity identity,
@@ -39,7 +41,8 @@ public sealed interface ManagerMessage
             long receivedEventNumber,
             boolean hasEventGap,
             long largeCommitId,
-            long largeCommitBytes)
+            long largeCommitBytes,
+            @SinceVersion(2) @Nullable StateLimits stateLimits)
             implements ManagerMessage {}
 
     /** A read, which a manager answers only if its state has reached {@code minStateIndex}. */

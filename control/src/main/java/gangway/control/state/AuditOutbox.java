@@ -47,6 +47,7 @@ public final class AuditOutbox {
     private long sharedBytes;
 
     private long firstPosition;
+    private long availableBytes = Long.MAX_VALUE;
 
     AuditOutbox(Snapshot snapshot) {
         firstPosition = snapshot.firstPosition();
@@ -69,6 +70,15 @@ public final class AuditOutbox {
         });
     }
 
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Lowers the limits while the managers' heaps have less than {@link #MAX_SHARED_BYTES} free. */
+    void setAvailableBytes(long byteCount) {
+        availableBytes = byteCount;
+    }
+
     long getByteCount(String team) {
         return bytesByTeam.getOrDefault(team, 0L);
     }
@@ -89,8 +99,11 @@ public final class AuditOutbox {
 
     private long getLimit(Actor actor) {
         return actor.isPrivileged()
-                ? MAX_TEAM_BYTES
-                : Math.clamp((MAX_SHARED_BYTES - sharedBytes) / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES);
+                ? Math.clamp(availableBytes / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES)
+                : Math.clamp(
+                        (Math.min(MAX_SHARED_BYTES, availableBytes) - sharedBytes) / 2,
+                        GUARANTEED_TEAM_BYTES,
+                        MAX_TEAM_BYTES);
     }
 
     SqlError createFullError(Actor actor) {

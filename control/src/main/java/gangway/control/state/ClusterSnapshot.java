@@ -1,10 +1,12 @@
 package gangway.control.state;
 
 import gangway.columnar.ClusterVersion;
+import gangway.columnar.SinceVersion;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.AbsentManager;
 import gangway.control.protocol.LostWrites;
+import gangway.control.protocol.StateLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,7 +29,8 @@ public record ClusterSnapshot(
         LogHistory.@Nullable Snapshot history,
         Map<Integer, AbsentManager> absentManagers,
         int clusterVersion,
-        long stateHash) {
+        long stateHash,
+        @SinceVersion(2) @Nullable StateLimits stateLimits) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final long INDEXES_PER_MILLISECOND = 1_000;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
@@ -64,7 +67,8 @@ public record ClusterSnapshot(
                 null,
                 Map.of(),
                 clusterVersion,
-                0);
+                0,
+                stateLimits);
     }
 
     /** The lost history may include another recovery. No counter grows as fast as the clock, which is therefore above its ids too. */

@@ -22,11 +22,13 @@ import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.StateLimits;
 import gangway.control.ticket.Priority;
 import gangway.control.ticket.PriorityRules;
 import gangway.control.ticket.QueryRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -62,7 +64,8 @@ public final class ClusterStateMachine {
             null,
             Map.of(),
             ClusterVersion.FIRST,
-            0);
+            0,
+            null);
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
@@ -74,6 +77,7 @@ public final class ClusterStateMachine {
     private final TicketRegistry tickets;
     private final TicketOwnership ownership;
     private final ReplicatedCatalog catalogs;
+    private final StateMemory memory;
     private final CommitProcessor commits;
     private final AdmissionPass admissionPass;
     private final SnapshotPins pins;
@@ -106,7 +110,9 @@ public final class ClusterStateMachine {
         tickets.revalidatePlans(snapshot.catalog().workers());
         ownership = new TicketOwnership(context, tickets, coordinators);
         catalogs = new ReplicatedCatalog(context, scheduler, coordinators, tickets, snapshot.catalog());
-        commits = new CommitProcessor(scheduler, ownership, catalogs, pins, snapshot.deferredReplies());
+        memory = new StateMemory(
+                catalogs, tickets, Objects.requireNonNullElse(snapshot.stateLimits(), StateLimits.NONE));
+        commits = new CommitProcessor(scheduler, ownership, catalogs, memory, pins, snapshot.deferredReplies());
         admissionPass = new AdmissionPass(context, scheduler, tickets, snapshot.admissionPass());
     }
 
@@ -123,6 +129,7 @@ public final class ClusterStateMachine {
         context.ruleVersion = entry.ruleVersion();
         raiseClusterVersion(entry.clusterVersion());
         Catalog previousCatalog = getCatalog();
+        memory.limitTransientParts();
         admissionPass.completePreviousPass(entry, getCatalog());
         applyClockStep(entry);
         history.enterEpoch(entry.epochId(), listOpenWriteIds());
@@ -250,6 +257,10 @@ public final class ClusterStateMachine {
         return tickets.audit.space.getLimitBytes();
     }
 
+    public StateMemory getMemory() {
+        return memory;
+    }
+
     public LogHistory getHistory() {
         return history;
     }
@@ -332,7 +343,8 @@ public final class ClusterStateMachine {
                 history.createSnapshot(),
                 absentManagers,
                 context.clusterVersion,
-                stateHash);
+                stateHash,
+                memory.getLimits().equals(StateLimits.NONE) ? null : memory.getLimits());
     }
 
     /**
@@ -365,6 +377,7 @@ public final class ClusterStateMachine {
             case LogRecord.ReportLostHistory report -> history.checkReport(report);
             case LogRecord.SetAbsentManagers change -> absentManagers = change.managersByMember();
             case LogRecord.SetAuditLimit(long limitBytes) -> tickets.audit.space.setLimitBytes(limitBytes);
+            case LogRecord.SetStateLimits(StateLimits limits) -> memory.setLimits(limits);
             case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
             case LogRecord.ChangeCatalog(List<CatalogChange> changes) -> catalogs.applyChanges(changes);
         }

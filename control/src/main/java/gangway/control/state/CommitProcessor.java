@@ -9,6 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogUsage;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.LayoutRules;
 import gangway.control.catalog.StorageLimits;
@@ -28,6 +29,7 @@ final class CommitProcessor {
     private final TicketRegistry tickets;
     private final TicketOwnership ownership;
     private final ReplicatedCatalog catalogs;
+    private final StateMemory memory;
     private final SnapshotPins pins;
     private final List<DeferredReply> deferredReplies;
 
@@ -35,11 +37,13 @@ final class CommitProcessor {
             AdmissionScheduler scheduler,
             TicketOwnership ownership,
             ReplicatedCatalog catalogs,
+            StateMemory memory,
             SnapshotPins pins,
             List<DeferredReply> deferredReplies) {
         this.scheduler = scheduler;
         this.ownership = ownership;
         this.catalogs = catalogs;
+        this.memory = memory;
         this.pins = pins;
         this.deferredReplies = new ArrayList<>(deferredReplies);
         context = ownership.context();
@@ -57,11 +61,14 @@ final class CommitProcessor {
         prependRetention(changes);
         prependCommitTime(changes);
         Catalog newCatalog;
+        CatalogUsage.Change usageChange;
         try {
             validateTransaction(commit);
             tickets.audit.checkCommit(auditChanges);
             newCatalog = catalog.applyChanges(changes);
             StorageLimits.checkChanges(catalog, changes, newCatalog);
+            usageChange = catalogs.usage.measureChange(catalog, newCatalog);
+            memory.checkCommit(commit, usageChange);
         } catch (RuntimeException exception) {
             // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
             SqlError error = SqlError.fromThrowable(exception);
@@ -79,7 +86,7 @@ final class CommitProcessor {
         if (commit.request() != null) {
             tickets.requests.recordCommit(commit.request());
         }
-        catalogs.publishCatalog(newCatalog, changes);
+        catalogs.publishCatalog(newCatalog, changes, usageChange);
         List<String> teamsAboveLimit = new ArrayList<>();
         for (CatalogChange change : commit.changes()) {
             if (change instanceof CatalogChange.AlterTeam alter

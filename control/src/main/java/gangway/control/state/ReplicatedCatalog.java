@@ -3,6 +3,7 @@ package gangway.control.state;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogUsage;
 import gangway.control.catalog.WriteHistoryIndex;
 import gangway.control.protocol.Event;
 import java.util.List;
@@ -10,12 +11,15 @@ import java.util.Map;
 
 /** The committed catalog. It passes each change to the coordinators, the scheduler and the tickets. */
 final class ReplicatedCatalog {
+    final CatalogUsage usage;
+
     private final ApplyContext context;
     private final AdmissionScheduler scheduler;
     private final CoordinatorRegistry coordinators;
     private final TicketRegistry tickets;
     private final WriteHistoryIndex writeHistories;
     private Catalog catalog;
+    private long availableWriteHistoryBytes = Long.MAX_VALUE;
 
     ReplicatedCatalog(
             ApplyContext context,
@@ -29,6 +33,7 @@ final class ReplicatedCatalog {
         this.tickets = tickets;
         this.catalog = catalog;
         writeHistories = new WriteHistoryIndex(catalog);
+        usage = new CatalogUsage(catalog);
     }
 
     Catalog getCatalog() {
@@ -37,17 +42,21 @@ final class ReplicatedCatalog {
 
     /** Publishes changes that the managers have made themselves, and that therefore apply. */
     void applyChanges(List<CatalogChange> changes) {
-        publishCatalog(catalog.applyChanges(changes), changes);
+        if (!changes.isEmpty()) {
+            Catalog newCatalog = catalog.applyChanges(changes);
+            publishCatalog(newCatalog, changes, usage.measureChange(catalog, newCatalog));
+        }
     }
 
-    /** {@code newCatalog} is the result of {@code changes}. */
-    void publishCatalog(Catalog newCatalog, List<CatalogChange> changes) {
+    /** {@code newCatalog} and {@code usageChange} are the result of {@code changes}. */
+    void publishCatalog(Catalog newCatalog, List<CatalogChange> changes, CatalogUsage.Change usageChange) {
         if (changes.isEmpty()) {
             return;
         }
         boolean hasNewTeams = !newCatalog.teams().equals(catalog.teams());
         boolean hasNewWorkers = !newCatalog.workers().equals(catalog.workers());
         catalog = newCatalog;
+        usage.applyChange(usageChange);
         writeHistories.trackChanges(catalog, changes);
         Event event = new Event.CatalogChanged(changes);
         coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
@@ -63,11 +72,19 @@ final class ReplicatedCatalog {
         }
     }
 
+    long getWriteHistoryBytes() {
+        return writeHistories.getTotalBytes();
+    }
+
+    void setAvailableWriteHistoryBytes(long byteCount) {
+        availableWriteHistoryBytes = byteCount;
+    }
+
     /** From rule version 4, the write histories of all tables have a common limit. */
     void limitWriteHistories() {
         if (context.ruleVersion > 3) {
-            List<CatalogChange> changes =
-                    writeHistories.planReductions(catalog, tickets.writes::getOldestReadVersionsByTableId);
+            List<CatalogChange> changes = writeHistories.planReductions(
+                    catalog, availableWriteHistoryBytes, tickets.writes::getOldestReadVersionsByTableId);
             applyChanges(changes);
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.StateSizes;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
@@ -12,6 +13,8 @@ import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -69,6 +72,7 @@ public final class RequestRegistry {
         final SequencedSet<Submission> submissions = new LinkedHashSet<>();
         final SequencedMap<Long, Ticket> finishedTicketsById = new LinkedHashMap<>();
         long committedBytes;
+        long finishedBytes;
     }
 
     private final ApplyContext context;
@@ -80,6 +84,9 @@ public final class RequestRegistry {
 
     /** In ticket order. It is derived from the unfinished tickets. */
     private final ListMultimap<RequestKey, Submission> unfinishedSubmissionsByKey = ArrayListMultimap.create();
+
+    /** The size of all teams' finished tickets and submissions. */
+    private long finishedBytes;
 
     RequestRegistry(ApplyContext context, TicketHistory history, Snapshot snapshot) {
         this.context = context;
@@ -150,7 +157,7 @@ public final class RequestRegistry {
                 && finished.ticketId() == ticketId
                 && finished.statementHash() == request.hashStatement()) {
             finishedSubmissionsByKey.remove(finished.key());
-            getTeam(finished.team()).submissions.remove(finished);
+            removeSubmission(finished);
         }
     }
 
@@ -246,6 +253,7 @@ public final class RequestRegistry {
             return;
         }
         team.submissions.forEach(submission -> finishedSubmissionsByKey.remove(submission.key()));
+        finishedBytes -= team.finishedBytes;
         for (Commit commit : team.commits) {
             unindexCommit(commit);
             RequestRecord request = commit.request();
@@ -292,8 +300,14 @@ public final class RequestRegistry {
     /** Erases the texts of the tickets whose id {@code isErased}. Their request ids and statement hashes stay. */
     void eraseTexts(LongPredicate isErased) {
         for (TeamRequests team : requestsByTeam.values()) {
-            team.finishedTicketsById.replaceAll(
-                    (ticketId, ticket) -> isErased.test(ticketId) ? ticket.eraseTexts() : ticket);
+            team.finishedTicketsById.replaceAll((ticketId, ticket) -> {
+                if (!isErased.test(ticketId)) {
+                    return ticket;
+                }
+                countEntry(team, ticket, -1);
+                countEntry(team, ticket.eraseTexts(), 1);
+                return ticket.eraseTexts();
+            });
             List<Commit> commits = List.copyOf(team.commits);
             team.commits.clear();
             commits.forEach(commit -> team.commits.add(eraseCommit(team, commit, isErased)));
@@ -350,21 +364,60 @@ public final class RequestRegistry {
     private void addFinishedSubmission(Submission submission) {
         Submission replaced = finishedSubmissionsByKey.put(submission.key(), submission);
         if (replaced != null) {
-            getTeam(replaced.team()).submissions.remove(replaced);
+            removeSubmission(replaced);
         }
-        SequencedSet<Submission> submissions = getTeam(submission.team()).submissions;
-        submissions.add(submission);
-        if (submissions.size() > JOINABLE_TICKET_COUNT_PER_TEAM) {
-            finishedSubmissionsByKey.remove(submissions.removeFirst().key());
+        TeamRequests team = getTeam(submission.team());
+        team.submissions.add(submission);
+        countEntry(team, submission, 1);
+        if (team.submissions.size() > JOINABLE_TICKET_COUNT_PER_TEAM) {
+            forgetOldestSubmission(team);
         }
     }
 
+    private void removeSubmission(Submission submission) {
+        TeamRequests team = getTeam(submission.team());
+        team.submissions.remove(submission);
+        countEntry(team, submission, -1);
+    }
+
+    private void forgetOldestSubmission(TeamRequests team) {
+        finishedSubmissionsByKey.remove(team.submissions.getFirst().key());
+        removeSubmission(team.submissions.getFirst());
+    }
+
     private void retainTicket(Ticket ticket) {
-        SequencedMap<Long, Ticket> tickets = getTeam(ticket.team()).finishedTicketsById;
-        tickets.put(ticket.ticketId(), ticket);
-        if (tickets.size() > FINISHED_TICKET_COUNT_PER_TEAM) {
-            tickets.pollFirstEntry();
+        TeamRequests team = getTeam(ticket.team());
+        team.finishedTicketsById.put(ticket.ticketId(), ticket);
+        countEntry(team, ticket, 1);
+        if (team.finishedTicketsById.size() > FINISHED_TICKET_COUNT_PER_TEAM) {
+            countEntry(team, team.finishedTicketsById.pollFirstEntry().getValue(), -1);
         }
+    }
+
+    long getFinishedBytes() {
+        return finishedBytes;
+    }
+
+    /** Forgets the oldest finished tickets and submissions of the largest teams, until all take at most {@code maxBytes}. */
+    void limitFinishedBytes(long maxBytes) {
+        while (finishedBytes > maxBytes) {
+            TeamRequests team =
+                    Collections.max(requestsByTeam.values(), Comparator.comparingLong(other -> other.finishedBytes));
+            // Both lists shrink to the same fraction of their limits.
+            if (team.finishedTicketsById.size() * JOINABLE_TICKET_COUNT_PER_TEAM
+                    > team.submissions.size() * FINISHED_TICKET_COUNT_PER_TEAM) {
+                countEntry(team, team.finishedTicketsById.pollFirstEntry().getValue(), -1);
+            } else {
+                forgetOldestSubmission(team);
+            }
+        }
+    }
+
+    /** {@code sign} is 1 for a finished ticket or submission that was added, and -1 for one that was removed. */
+    private void countEntry(TeamRequests team, Record entry, int sign) {
+        long changeBytes = sign * (2L * OBJECT_BYTES + StateSizes.measureValue(entry));
+        team.finishedBytes += changeBytes;
+        finishedBytes += changeBytes;
     }
 
     private TeamRequests getTeam(String name) {

@@ -38,11 +38,11 @@ final class TicketErrors {
                 .withHint("Retry later, send shorter statements, or increase max_queued_count with ALTER TEAM.");
     }
 
-    static SqlError createMemoryFull(Team team) {
+    static SqlError createMemoryFull(Team team, long maxBytes) {
         return new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "the queue of team \"%s\" is full: its statements exceed its share of the %s MiB for unfinished tickets"
-                                .formatted(team.name(), TicketMemory.MAX_BYTES >> 20))
+                                .formatted(team.name(), maxBytes >> 20))
                 .withHint("Retry later, or submit shorter statements.");
     }
 

@@ -49,6 +49,7 @@ public final class TicketHistory {
     private final List<Ticket> newestTickets = new ArrayList<>();
 
     private long finishedCount;
+    private long maxTextBytes = MAX_TEXT_BYTES;
     private Executor compressionExecutor = Runnable::run;
 
     TicketHistory(Snapshot snapshot) {
@@ -65,6 +66,10 @@ public final class TicketHistory {
     /** Lets {@code executor} compress blocks ahead of their first use. No result depends on when it does. */
     void setCompressionExecutor(Executor executor) {
         compressionExecutor = executor;
+    }
+
+    void setAvailableTextBytes(long byteCount) {
+        maxTextBytes = Math.min(MAX_TEXT_BYTES, byteCount);
     }
 
     void addTicket(Ticket ticket) {
@@ -227,7 +232,7 @@ public final class TicketHistory {
         for (Map.Entry<Long, Supplier<TicketBlock>> entry :
                 blocksByPosition.reversed().entrySet()) {
             textBytes += entry.getValue().get().texts().length;
-            if (textBytes > MAX_TEXT_BYTES) {
+            if (textBytes > maxTextBytes) {
                 entry.setValue(Suppliers.ofInstance(entry.getValue().get().withoutTexts()));
             }
         }

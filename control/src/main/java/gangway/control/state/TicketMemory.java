@@ -16,6 +16,7 @@ final class TicketMemory {
     private final Map<String, Long> bytesByTeam = new HashMap<>();
     private final ToLongFunction<QueryRequest> estimator;
     private long totalBytes;
+    private long maxBytes = MAX_BYTES;
 
     TicketMemory(ToLongFunction<QueryRequest> estimator) {
         this.estimator = estimator;
@@ -42,7 +43,19 @@ final class TicketMemory {
     /** Returns whether the request's team would hold no more than stays free, so that one team can't exclude others, even with {@code spareBytes} more. */
     boolean canAddRequest(QueryRequest request, long spareBytes) {
         long addedBytes = countBytes(request) + spareBytes;
-        return bytesByTeam.getOrDefault(request.team(), 0L) + addedBytes <= MAX_BYTES - totalBytes - addedBytes;
+        return bytesByTeam.getOrDefault(request.team(), 0L) + addedBytes <= maxBytes - totalBytes - addedBytes;
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    long getMaxBytes() {
+        return maxBytes;
+    }
+
+    void setMaxBytes(long byteCount) {
+        maxBytes = byteCount;
     }
 
     void addRequest(QueryRequest request) {

@@ -11,6 +11,7 @@ import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.admission.QueueExplainer;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.StateSizes;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.Worker;
@@ -75,6 +76,9 @@ public final class TicketRegistry {
     private final CoordinatorRegistry coordinators;
     private final TicketMemory memory = new TicketMemory(QueryRequest::estimateBytes);
     private final TicketMemory memoryOfRuleVersionZero = new TicketMemory(TicketMemory::countCharacters);
+
+    /** Its limit is what {@link StateMemory} leaves to the unfinished tickets. */
+    private final TicketMemory measuredMemory = new TicketMemory(StateSizes::measureValue);
 
     /** In ticket order. */
     private final Map<Long, LiveTicket> ticketsById = new LinkedHashMap<>();
@@ -278,6 +282,14 @@ public final class TicketRegistry {
         newTicketIds.clear();
     }
 
+    long getMeasuredBytes() {
+        return measuredMemory.getTotalBytes();
+    }
+
+    void setMaxMeasuredBytes(long byteCount) {
+        measuredMemory.setMaxBytes(byteCount);
+    }
+
     boolean hasTickets(String teamName) {
         return !listTickets(ticket -> ticket.request.team().equals(teamName)).isEmpty();
     }
@@ -324,7 +336,10 @@ public final class TicketRegistry {
             return TicketErrors.createQueueReserved(team, request.userName(), userQueuedCount, reserve);
         }
         if (!(context.ruleVersion > 0 ? memory : memoryOfRuleVersionZero).canAddRequest(request, 0)) {
-            return TicketErrors.createMemoryFull(team);
+            return TicketErrors.createMemoryFull(team, TicketMemory.MAX_BYTES);
+        }
+        if (!measuredMemory.canAddRequest(request, 0)) {
+            return TicketErrors.createMemoryFull(team, measuredMemory.getMaxBytes());
         }
         SqlError error = audit.findRefusal(request);
         return error != null ? error : PriorityRules.findRefusal(catalog, request.userName(), team.name(), priority);
@@ -422,6 +437,7 @@ public final class TicketRegistry {
         writes.closeIntent(ticket, state == TicketState.SUCCEEDED);
         ticketsById.remove(ticket.getTicketId());
         memory.removeRequest(ticket.request);
+        measuredMemory.removeRequest(ticket.request);
         memoryOfRuleVersionZero.removeRequest(ticket.request);
         usage.recordFinish(ticket.request.team(), state);
         Ticket finished = ticket.describeFinished(
@@ -436,6 +452,7 @@ public final class TicketRegistry {
     private void addTicket(LiveTicket ticket) {
         ticketsById.put(ticket.getTicketId(), ticket);
         memory.addRequest(ticket.request);
+        measuredMemory.addRequest(ticket.request);
         memoryOfRuleVersionZero.addRequest(ticket.request);
         requests.onTicketAdded(ticket.getTicketId(), ticket.request);
     }

@@ -30,6 +30,7 @@ final class CatalogHistoryTest {
 
     private final List<String> warnings = new ArrayList<>();
     private Catalog catalog = Catalog.INITIAL;
+    private HistoryExpiry.MemoryShortage memoryShortage = HistoryExpiry.MemoryShortage.NONE;
     private long elapsedMillis;
     private long lastWriteId = 100;
 
@@ -238,9 +239,11 @@ final class CatalogHistoryTest {
             commit(new CatalogChange.DropRelation(tableId));
         }
 
+        memoryShortage = new HistoryExpiry.MemoryShortage(
+                false, Map.of("verbose", StateSizes.measureValue(catalog.history()) * 3 / 4));
         commit(planExpiry(0));
 
-        assertThat(catalog.history().tables()).hasSizeBetween(20, 66).containsKey(200L);
+        assertThat(catalog.history().tables().keySet()).hasSizeBetween(20, 66).contains(200L);
     }
 
     @Test
@@ -291,11 +294,7 @@ final class CatalogHistoryTest {
                 releaseFiles();
             }
             if (index % (commitCount / 10) == 0) {
-                sizes.add(
-                        EncodedSizes.estimateHistory(catalog.history().tables().get(TABLE_ID))
-                                + catalog.groups().values().stream()
-                                        .mapToLong(EncodedSizes::estimateGroup)
-                                        .sum());
+                sizes.add(StateSizes.measureValue(catalog.history()) + StateSizes.measureValue(catalog.groups()));
             }
         }
 
@@ -342,7 +341,8 @@ final class CatalogHistoryTest {
 
     private CatalogChange[] planExpiry(long delayMillis, HistoryExpiry.Resource... shortages) {
         return new HistoryExpiry(catalog, warnings::add)
-                .planExpiry(catalog.history().clock().timeMicros() + delayMillis * 1000, Set.of(shortages))
+                .planExpiry(
+                        catalog.history().clock().timeMicros() + delayMillis * 1000, Set.of(shortages), memoryShortage)
                 .toArray(CatalogChange[]::new);
     }
 

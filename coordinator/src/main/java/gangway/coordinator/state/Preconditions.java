@@ -167,6 +167,7 @@ public final class Preconditions {
                     CatalogChange.SetCommitTime _,
                     CatalogChange.AppendHistory _,
                     CatalogChange.ExpireHistory _,
+                    CatalogChange.DiscardPastStatistics _,
                     CatalogChange.ReleaseFiles _,
                     CatalogChange.AssignShard _,
                     CatalogChange.ReportFiles _,

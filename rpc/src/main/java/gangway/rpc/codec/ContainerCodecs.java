@@ -1,5 +1,6 @@
 package gangway.rpc.codec;
 
+import com.google.common.collect.ImmutableSet;
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.Collection;
@@ -35,7 +36,13 @@ final class ContainerCodecs {
                 elements[index] = elementCodec.readNullable(reader);
             }
             List<@Nullable Object> list = Arrays.asList(elements);
-            return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(list)) : Collections.unmodifiableList(list);
+            if (!isSet) {
+                return Collections.unmodifiableList(list);
+            }
+            // A small ImmutableSet takes a tenth of the heap, but holds no null.
+            return list.contains(null)
+                    ? Collections.unmodifiableSet(new LinkedHashSet<>(list))
+                    : ImmutableSet.copyOf(list);
         }
 
         @Override
@@ -58,6 +65,9 @@ final class ContainerCodecs {
         @Override
         public Object readValue(ByteReader reader) {
             int entryCount = reader.readLength();
+            if (entryCount == 0) {
+                return Collections.emptyMap();
+            }
             Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(entryCount);
             for (int index = 0; index < entryCount; index++) {
                 map.put(keyCodec.readNullable(reader), valueCodec.readNullable(reader));

@@ -2,16 +2,17 @@ package gangway.rpc.codec;
 
 import java.util.function.Function;
 
-/** Encodes an object that caches derived data as the record from which it can be rebuilt. */
+/** Encodes an object that caches or shares data as the record from which it can be rebuilt. */
 record ConvertingCodec<T, R extends Record>(
-        Class<T> type, Class<R> recordType, Function<T, R> toRecord, Function<R, T> fromRecord) implements TypeCodec {
+        Class<T> type, Class<R> recordType, TypeCodec recordCodec, Function<T, R> toRecord, Function<R, T> fromRecord)
+        implements TypeCodec {
     @Override
     public void writeValue(ByteWriter writer, Object value) {
-        TypeCodecs.getCodec(recordType).writeValue(writer, toRecord.apply(type.cast(value)));
+        recordCodec.writeValue(writer, toRecord.apply(type.cast(value)));
     }
 
     @Override
     public Object readValue(ByteReader reader) {
-        return fromRecord.apply(recordType.cast(TypeCodecs.getCodec(recordType).readValue(reader)));
+        return fromRecord.apply(recordType.cast(recordCodec.readValue(reader)));
     }
 }

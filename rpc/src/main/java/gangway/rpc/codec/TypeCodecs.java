@@ -2,7 +2,10 @@ package gangway.rpc.codec;
 
 import static java.util.Map.entry;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.CatalogChunk;
+import gangway.control.catalog.SharedDefinitions;
+import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.WriteSet;
 import gangway.control.protocol.Event;
 import gangway.rpc.codec.ContainerCodecs.ArrayCodec;
@@ -74,7 +77,20 @@ final class TypeCodecs {
             return builtInCodec;
         }
         if (type == WriteSet.class) {
-            return new ConvertingCodec<>(WriteSet.class, WriteSet.Contents.class, WriteSet::getContents, WriteSet::new);
+            return new ConvertingCodec<>(
+                    WriteSet.class,
+                    WriteSet.Contents.class,
+                    new RecordCodec(WriteSet.Contents.class),
+                    WriteSet::getContents,
+                    WriteSet::new);
+        }
+        if (type == TableHistory.class) {
+            return new ConvertingCodec<>(
+                    TableHistory.class,
+                    TableHistory.class,
+                    new RecordCodec(type),
+                    history -> ClusterVersion.isActive(2) ? SharedDefinitions.omitRepeats(history) : history,
+                    SharedDefinitions::restoreRepeats);
         }
         if (type == Event.CatalogChanged.class || type == CatalogChunk.class) {
             return new BroadcastCodec(new RecordCodec(type));
