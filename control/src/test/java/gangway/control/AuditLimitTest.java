@@ -46,10 +46,10 @@ final class AuditLimitTest {
 
     @ParameterizedTest
     @CsvSource({
-        "6400, 6400, 6400, 2133",
+        "6400, 6400, 6400, 800",
         "1000, 1000, 1000, 500",
         "0, 1000, 3000, 500",
-        "0, 6400, 6400, 2133",
+        "0, 6400, 6400, 800",
         "0, 0, 6400, 100"
     })
     void limitFollowsTheSecondFullestDisk(long firstFree, long secondFree, long thirdFree, long expectedMebibytes) {
@@ -77,6 +77,32 @@ final class AuditLimitTest {
 
         reportFreeSpace(0, 1000, 1000);
         assertThat(findRefusals("a", false)).isEmpty();
+    }
+
+    @Test
+    void fillingDisksLeaveEachTeamItsGuaranteedGrowth() {
+        reportFreeSpace(6400, 6400, 6400);
+        coordinator.commitChange(new CatalogChange.SetAuditCounts(Map.of("a", 300L << 20), 1));
+
+        reportFreeSpace(0, 0, 0);
+        assertThat(findRefusals("a", false)).isEmpty();
+
+        coordinator.commitChange(new CatalogChange.SetAuditCounts(Map.of("a", 401L << 20), 1));
+        reportFreeSpace(0, 0, 0);
+        assertThat(findRefusals("a", false)).isNotEmpty();
+    }
+
+    /** Compaction takes and frees space all the time. */
+    @Test
+    void temporaryFilesDoNotMoveTheLimit() {
+        reportFreeSpace(2000, 2000, 2000);
+        long limitBytes = cluster.manager.getState().getAuditLimitBytes();
+        coordinator.commitChange(new CatalogChange.SetAuditCounts(Map.of("a", limitBytes + 1), 1));
+
+        for (long freeMebibytes : List.of(500L, 5000L)) {
+            reportFreeSpace(freeMebibytes, freeMebibytes, freeMebibytes);
+            assertThat(cluster.manager.getState().getAuditLimitBytes()).isEqualTo(limitBytes);
+        }
     }
 
     @Test

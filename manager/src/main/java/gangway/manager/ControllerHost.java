@@ -90,6 +90,10 @@ final class ControllerHost implements RaftHost {
         return controller.getState().getHistory().getLoss();
     }
 
+    boolean canLead() {
+        return applier.canLead();
+    }
+
     long getClusterId() {
         return controller.getState().getClusterId();
     }
@@ -142,7 +146,7 @@ final class ControllerHost implements RaftHost {
 
     @Override
     public long getErasureCount() {
-        return controller.getState().getErasureCount();
+        return applier.getErasureCount();
     }
 
     @Override
@@ -195,6 +199,11 @@ final class ControllerHost implements RaftHost {
     @Override
     public void onLeadershipGained(long term) {
         unreportedTerm = term;
+        if (!canLead()) {
+            LoggerFactory.getLogger(ControllerHost.class)
+                    .warn("Handing over, because this manager's admission state differs from the previous leader's;"
+                            + " start that leader or, if its disk is lost, see \"gangway recover --help\"");
+        }
         reportLeadership();
     }
 
@@ -218,7 +227,7 @@ final class ControllerHost implements RaftHost {
     }
 
     private void reportLeadership() {
-        if (unreportedTerm != 0 && !applier.isAwaitingConversion()) {
+        if (unreportedTerm != 0 && !applier.isAwaitingConversion() && canLead()) {
             if (getClusterVersion() != 0 && !ClusterVersion.SUPPORTED.contains(getClusterVersion())) {
                 throw new UnsupportedLogException(
                         ClusterVersion.SUPPORTED.describeRefusal("the managers' log", getClusterVersion()));

@@ -1,5 +1,6 @@
 package gangway.manager;
 
+import com.google.common.base.Suppliers;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
@@ -20,6 +21,8 @@ final class LogApplier {
     private record Proposal(LogEntry entry, byte[] bytes) {}
 
     private final ManagerController controller;
+    private final AdmissionRepair repair = new AdmissionRepair();
+    private long erasureCount;
     private @Nullable Proposal latestProposal;
     private @Nullable ReleasedState releasedState;
     private boolean isSnapshotRequired;
@@ -49,10 +52,11 @@ final class LogApplier {
             convertReleasedState();
             Proposal proposal = latestProposal;
             latestProposal = null;
-            return controller.applyEntry(
+            return applyDecodedEntry(
                     proposal != null && Arrays.equals(proposal.bytes(), entry)
                             ? proposal.entry()
                             : StateEncoding.decodeEntry(entry),
+                    entry,
                     nowMillis);
         }
         if (releasedState == null) {
@@ -62,9 +66,33 @@ final class LogApplier {
         return List.of();
     }
 
+    private List<OutboundMessage> applyDecodedEntry(LogEntry entry, byte[] bytes, long nowMillis) {
+        ClusterStateMachine repairedState = repair.repairState(controller.getState(), entry);
+        if (repairedState != null) {
+            controller.restoreState(repairedState);
+        }
+        long previousErasureCount = controller.getState().getErasureCount();
+        List<OutboundMessage> messages = controller.applyEntry(entry, nowMillis);
+        erasureCount += controller.getState().getErasureCount() - previousErasureCount;
+        repair.addEntry(controller.getState(), bytes);
+        return messages;
+    }
+
+    /** Counts the erasures that this object has applied. */
+    long getErasureCount() {
+        return erasureCount;
+    }
+
+    /** Returns whether this manager can derive the last grants of the previous leader, which no entry records. */
+    boolean canLead() {
+        return !repair.hasRecentRepair(controller.getState());
+    }
+
     void convertReleasedState() {
         if (releasedState != null) {
-            controller.restoreSnapshot(releasedState.convertState());
+            ClusterSnapshot converted = releasedState.convertState();
+            controller.restoreSnapshot(converted);
+            repair.setCheckpoint(() -> converted);
             isSnapshotRequired = true;
             releasedState = null;
         }
@@ -78,7 +106,9 @@ final class LogApplier {
         }
         isSnapshotRequired = false;
         ClusterSnapshot snapshot = controller.createSnapshot();
-        return () -> StateEncoding.encodeSnapshot(snapshot);
+        Supplier<byte[]> encoder = Suppliers.memoize(() -> StateEncoding.encodeSnapshot(snapshot));
+        repair.setCheckpoint(() -> StateEncoding.decodeSnapshot(encoder.get()));
+        return encoder;
     }
 
     /** Decodes {@code snapshot}, on any thread. The returned action replaces the state with it. */
@@ -90,6 +120,7 @@ final class LogApplier {
         ClusterStateMachine state = new ClusterStateMachine(StateEncoding.decodeSnapshot(snapshot));
         return () -> {
             controller.restoreState(state);
+            repair.setCheckpoint(() -> StateEncoding.decodeSnapshot(snapshot));
             releasedState = null;
             isSnapshotRequired = false;
         };

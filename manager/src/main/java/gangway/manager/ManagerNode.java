@@ -303,7 +303,9 @@ public final class ManagerNode implements AutoCloseable {
                 Uninterruptibles.sleepUninterruptibly(REOPEN_INTERVAL);
             }
             handleEvent(replica -> {
-                replica.raft().setPriority(connectivity.computePriority(getTimeMillis()));
+                replica.raft()
+                        .setPriority(
+                                replica.controller().canLead() ? connectivity.computePriority(getTimeMillis()) : 0);
                 replica.raft().onTick(getTimeMillis());
                 Status status = replica.raft().getStatus();
                 boolean isCaughtUp = status == Status.FOLLOWING || status == Status.LEADING;

@@ -77,6 +77,10 @@ public final class AdmissionRequest {
     @Nullable
     Demand demand;
 
+    /** The latest non-null {@link #demand}. Only the replay of a logged admission reads it, so it is not replicated. */
+    @Nullable
+    Demand latestDemand;
+
     /** The work that forecasts count: the estimate, within limits that keep a team's sum from overflowing. 0 without a demand. */
     long workNanos;
 
@@ -251,6 +255,7 @@ public final class AdmissionRequest {
         if (newDemand == null) {
             workNanos = 0;
         } else {
+            latestDemand = newDemand;
             workNanos = newDemand.estimatedCpuNanos() == Demand.UNBOUNDED_CPU_NANOS
                     ? UNBOUNDED_WORK_NANOS
                     : Math.clamp(newDemand.estimatedCpuNanos(), MIN_WORK_NANOS, MAX_WORK_NANOS);

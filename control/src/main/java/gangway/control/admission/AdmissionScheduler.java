@@ -10,6 +10,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
 import gangway.control.protocol.Admission;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Priority;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
@@ -142,16 +143,23 @@ public final class AdmissionScheduler {
     public List<AdmissionRequest> admitRequests(long nowMillis, long lastIndex) {
         admitted = new ArrayList<>();
         lastGrantIndex = lastIndex;
+        runPass(nowMillis, () -> {
+            do {
+                admitByShare(nowMillis);
+            } while (admitFromFloor());
+        });
+        return admitted;
+    }
+
+    /** Accounts for the teams' use of threads around {@code admission}, which makes or replays the decisions of a pass. */
+    public void runPass(long nowMillis, Runnable admission) {
         double decayFactor = StrictMath.exp((lastPassAtMillis - nowMillis) / USAGE_WINDOW_MILLIS);
         lastPassAtMillis = nowMillis;
         for (TeamQueue team : teamsByName.values()) {
             team.averageThreads = team.threadsAfterPass + (team.averageThreads - team.threadsAfterPass) * decayFactor;
         }
-        do {
-            admitByShare(nowMillis);
-        } while (admitFromFloor());
+        admission.run();
         teamsByName.values().forEach(TeamQueue::finishPass);
-        return admitted;
     }
 
     private void admitByShare(long nowMillis) {
@@ -241,12 +249,39 @@ public final class AdmissionScheduler {
         return admitted.size() > admittedCount;
     }
 
-    /** Repeats a logged decision about a queued request, whose grant index follows {@code lastIndex}. */
-    public void replayAdmission(AdmissionRequest request, Admission admission, long lastIndex) {
+    /**
+     * Repeats a logged decision, whose grant index follows {@code lastIndex}. Returns false if the request is not queued, or has
+     * never had a demand.
+     */
+    public boolean tryReplayAdmission(AdmissionRequest request, Admission admission, long lastIndex) {
+        Demand demand = request.latestDemand;
+        if (!request.isQueued || demand == null) {
+            return false;
+        }
+        if (request.demand == null) {
+            // A lowered limit has invalidated the demand here, but not the smaller vector that the leader's pass had
+            // chosen.
+            request.setDemand(demand);
+        }
         admitted = new ArrayList<>();
         lastGrantIndex = lastIndex;
-        request.setVector(requireNonNull(request.demand).vector().limitThreads(admission.maxThreadCount()));
+        request.setVector(demand.vector().limitThreads(admission.maxThreadCount()));
         grantRequest(request, admission.usesFloor());
+        return true;
+    }
+
+    /**
+     * Derives all fields that only passes write from the queues and grants. A manager that has replayed decisions instead of
+     * running passes has the values of its own snapshot. The caller must validate the queued requests' vectors again.
+     */
+    public void resetPolicyState(long nowMillis) {
+        lastPassAtMillis = nowMillis;
+        agedTicketId = 0;
+        nextAgingAtMillis = 0;
+        for (AdmissionRequest holder : ledger.listGrantHolders()) {
+            holder.team.resetGrant(holder);
+        }
+        teamsByName.values().forEach(team -> team.resetQueue(ledger));
     }
 
     /** Returns the time at which aging alone can change the result of a pass, or {@code Long.MAX_VALUE}. */

@@ -117,6 +117,29 @@ final class TeamQueue {
         return queue;
     }
 
+    /** Makes a grant count as one that was made in ticket order. */
+    void resetGrant(AdmissionRequest holder) {
+        updateThreads(holder, ThreadCounts::subtract);
+        holder.isBackfilled = false;
+        holder.isExpress = false;
+        holder.isSized = true;
+        updateThreads(holder, ThreadCounts::add);
+    }
+
+    /** Forgets the team's past use, and the ages, sizes and turns of its queued requests. */
+    void resetQueue(CapacityLedger ledger) {
+        for (AdmissionRequest request : requestsBySequence.values()) {
+            request.headSinceMillis = AdmissionRequest.NOT_HEAD;
+            request.setDemand(request.demand);
+        }
+        if (fairQueue != null) {
+            fairQueue = createFairQueue(ledger);
+        }
+        updateHead();
+        averageThreads = (double) reservedThreads.getTotal();
+        finishPass();
+    }
+
     int getThreadLimit() {
         return definition.settings().threadLimit();
     }

@@ -20,16 +20,19 @@ final class AuditLimitMonitor {
     private static final long POLL_INTERVAL_MILLIS = 1_000;
     private static final long MIN_LIMIT_BYTES = 32 << 20;
 
-    /** A team may have this fraction of a disk however full it is. */
+    /** A team may have this fraction of a disk that has enough free space. The limit is then constant. */
+    private static final int REGULAR_DIVISOR = 8;
+
+    /** A team may add this fraction of a disk however full it is. */
     private static final int GUARANTEED_DIVISOR = 64;
 
-    /** A team may have this fraction of a disk's free space, so it takes at most a third of what all others leave. */
+    /** A team may add this fraction of a disk's free space. */
     private static final int FREE_SPACE_DIVISOR = 2;
 
     /** A change by less than this fraction is not worth a log entry. */
     private static final int TOLERANCE_DIVISOR = 16;
 
-    /** The limits that follow from one disk as it is, and from the same disk with nothing but that team's history. */
+    /** What a team may add on one disk as it is, and on the same disk if it were empty. */
     private record DiskLimit(long currentBytes, long maxBytes) {}
 
     private final ManagerContext context;
@@ -54,12 +57,15 @@ final class AuditLimitMonitor {
             return;
         }
         // Writes succeed without one replica, so a single full disk lowers no team's limit.
-        long newBytes = Math.max(
+        long allowanceBytes = Math.max(
                 MIN_LIMIT_BYTES,
                 Math.min(
                         limits.getFirst().maxBytes(),
                         limits.get(Math.min(1, limits.size() - 1)).currentBytes()));
         long oldBytes = context.state.getAuditLimitBytes();
+        // A lowered limit leaves every team its allowance, so that no team is refused for another's tables.
+        long newBytes =
+                Math.max(allowanceBytes, Math.min(oldBytes, context.state.getMaxAuditBytesOfTeam() + allowanceBytes));
         if (oldBytes == AuditSpace.NO_LIMIT || Math.abs(newBytes - oldBytes) > oldBytes / TOLERANCE_DIVISOR) {
             context.proposals.add(new LogRecord.SetAuditLimit(newBytes));
         }
@@ -79,7 +85,7 @@ final class AuditLimitMonitor {
             ManagerMessage.DiskReport disk = reportsByWorker.get(catalog.getWorkerName(entry.getElement()));
             if (disk != null) {
                 double storedFraction = (double) entry.getCount() / shards.size();
-                long maxBytes = disk.totalBytes() / (FREE_SPACE_DIVISOR + 1);
+                long maxBytes = disk.totalBytes() / REGULAR_DIVISOR;
                 long currentBytes = Math.min(
                         maxBytes,
                         Math.max(disk.totalBytes() / GUARANTEED_DIVISOR, disk.freeBytes() / FREE_SPACE_DIVISOR));

@@ -240,13 +240,13 @@ public final class ManagerController {
                 context.state.getLastAdmissions(),
                 LogEntry.CURRENT_RULE_VERSION,
                 epochId,
-                context.state.getClusterId() == 0 ? initialClusterVersion : context.state.getClusterVersion(),
+                context.state.hasLoggedClusterVersion() ? context.state.getClusterVersion() : initialClusterVersion,
                 context.state.getStateHash());
     }
 
     /**
-     * Makes a new cluster start at the newest version. Only a real manager calls this, because the cluster of a warm-up must
-     * activate no version in the process that hosts it.
+     * Makes a new cluster, or one of a release without cluster versions, start at the newest version. Only a real manager calls
+     * this, because the cluster of a warm-up must activate no version in the process that hosts it.
      */
     public void foundAtNewestVersion() {
         initialClusterVersion = ClusterVersion.SUPPORTED.newest();
@@ -342,10 +342,9 @@ public final class ManagerController {
     private void checkStateHash(long leaderHash) {
         long ownHash = context.state.getStateHash();
         if (checksStateHashes && leaderHash != 0 && ownHash != 0 && leaderHash != ownHash) {
-            throw new UnsupportedLogException(
-                    ("this manager's state has diverged: at state index %s its hash is %016x, but the leader logged %016x;"
-                                    + " start it with the release of that leader and, if it stops again, with an empty data directory")
-                            .formatted(context.state.getStateIndex(), ownHash, leaderHash));
+            throw UnsupportedLogException.createDivergence(
+                    context.state.getStateIndex(),
+                    "its hash is %016x, but the leader logged %016x".formatted(ownHash, leaderHash));
         }
     }
 

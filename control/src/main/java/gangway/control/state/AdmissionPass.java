@@ -1,7 +1,6 @@
 package gangway.control.state;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.control.admission.AdmissionRequest;
@@ -65,12 +64,7 @@ public final class AdmissionPass {
     void completePreviousPass(LogEntry entry, Catalog catalog) {
         List<Admission> logged = entry.previousAdmissions();
         if (isPending) {
-            for (Admission admission : requireNonNullElse(logged, List.<Admission>of())) {
-                AdmissionRequest request = requireNonNull(tickets.findTicket(admission.ticketId())).admission;
-                scheduler.replayAdmission(request, admission, context.stateIndex);
-                tickets.admitTicket(request, catalog);
-            }
-            tickets.sendQueueNotices(catalog);
+            replayAdmissions(requireNonNullElse(logged, List.of()), catalog);
         } else if (logged != null && !logged.isEmpty()) {
             // The state would diverge, and then ignore the coordinators' later commands, including their commits.
             checkState(
@@ -99,6 +93,26 @@ public final class AdmissionPass {
             admitted.forEach(request -> tickets.admitTicket(request, catalog));
             tickets.sendQueueNotices(catalog);
         }
+    }
+
+    /** Replaces {@link #runPass} by the decisions of the leader's pass. */
+    void replayPass(List<Admission> admissions, Catalog catalog) {
+        isPending = false;
+        lastAdmissions = admissions;
+        scheduler.runPass(context.clusterTimeMillis, () -> replayAdmissions(admissions, catalog));
+    }
+
+    private void replayAdmissions(List<Admission> admissions, Catalog catalog) {
+        for (Admission admission : admissions) {
+            LiveTicket ticket = tickets.findTicket(admission.ticketId());
+            if (ticket == null || !scheduler.tryReplayAdmission(ticket.admission, admission, context.stateIndex)) {
+                throw UnsupportedLogException.createDivergence(
+                        context.stateIndex,
+                        "it cannot admit ticket %s, which the leader admitted".formatted(admission.ticketId()));
+            }
+            tickets.admitTicket(ticket.admission, catalog);
+        }
+        tickets.sendQueueNotices(catalog);
     }
 
     Snapshot createSnapshot() {

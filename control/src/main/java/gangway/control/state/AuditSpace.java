@@ -41,6 +41,10 @@ public final class AuditSpace {
         return bytesByTeam.getOrDefault(team, 0L);
     }
 
+    long getMaxByteCount() {
+        return bytesByTeam.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    }
+
     long getRowCount() {
         return rowCount;
     }

@@ -96,7 +96,7 @@ public final class ClusterStateMachine {
     public ClusterStateMachine(ClusterSnapshot snapshot) {
         clusterId = snapshot.clusterId();
         stateHash = snapshot.stateHash();
-        raiseClusterVersion(snapshot.clusterVersion());
+        context.clusterVersion = snapshot.clusterVersion();
         context.stateIndex = snapshot.stateIndex();
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         lostWrites = snapshot.lostWrites();
@@ -123,14 +123,26 @@ public final class ClusterStateMachine {
 
     /** Applies a committed entry, and returns the coordinators that got events. */
     public List<CoordinatorRecord> applyEntry(LogEntry entry) {
+        return applyEntry(entry, null);
+    }
+
+    /** Unless {@code admissions} is null, those decisions of the leader replace the pass that ends the entry. */
+    public List<CoordinatorRecord> applyEntry(LogEntry entry, @Nullable List<Admission> admissions) {
         if (clusterId == 0) {
             clusterId = entry.wallTimeMillis();
         }
         context.ruleVersion = entry.ruleVersion();
-        raiseClusterVersion(entry.clusterVersion());
         Catalog previousCatalog = getCatalog();
         memory.limitTransientParts();
         admissionPass.completePreviousPass(entry, getCatalog());
+        if (entry.clusterVersion() > context.clusterVersion) {
+            // Only a new or stopped cluster gets its version from an entry. Replayed outboxes depend on each manager's
+            // snapshot.
+            coordinators.listLeaseHolders().forEach(this::expireLease);
+            coordinators.removeAllCoordinators();
+            raiseClusterVersion(entry.clusterVersion());
+            var _ = coordinators.hasher.finishEntry();
+        }
         applyClockStep(entry);
         history.enterEpoch(entry.epochId(), listOpenWriteIds());
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
@@ -144,7 +156,11 @@ public final class ClusterStateMachine {
         catalogs.limitWriteHistories();
         tickets.enforceDeadlines(getCatalog());
         commits.sendDeferredReplies();
-        admissionPass.runPass(entry, getCatalog());
+        if (admissions == null) {
+            admissionPass.runPass(entry, getCatalog());
+        } else {
+            admissionPass.replayPass(admissions, getCatalog());
+        }
         history.recordWrites(listOpenWriteIds());
         long outcomeHash = hashOutcome(previousCatalog);
         // The snapshots of release 0.5.0 have no hash, so its entries yield none either.
@@ -170,6 +186,12 @@ public final class ClusterStateMachine {
 
     public int getClusterVersion() {
         return context.clusterVersion;
+    }
+
+    /** Returns false for a new cluster, and if the latest entry is of a release that had no cluster versions. */
+    public boolean hasLoggedClusterVersion() {
+        // A forced recovery removes the hash too.
+        return stateHash != 0 || (!lostWrites.isEmpty() && getLastAdmissions() != null);
     }
 
     /** Moves the times of unfinished tickets with the leader's wall clock, so that their durations exclude its steps. */
@@ -259,6 +281,10 @@ public final class ClusterStateMachine {
 
     public StateMemory getMemory() {
         return memory;
+    }
+
+    public long getMaxAuditBytesOfTeam() {
+        return tickets.audit.space.getMaxByteCount();
     }
 
     public LogHistory getHistory() {
@@ -442,7 +468,13 @@ public final class ClusterStateMachine {
     }
 
     private void raiseClusterVersion(int clusterVersion) {
+        boolean leavesFirstVersion =
+                context.clusterVersion == ClusterVersion.FIRST && clusterVersion > ClusterVersion.FIRST;
         context.clusterVersion = Math.max(context.clusterVersion, clusterVersion);
+        if (leavesFirstVersion) {
+            scheduler.resetPolicyState(context.clusterTimeMillis);
+            tickets.revalidatePlans(getCatalog().workers());
+        }
     }
 
     private void registerCoordinator(CoordinatorIdentity identity) {

@@ -122,6 +122,12 @@ public final class CoordinatorRegistry {
         }
     }
 
+    void removeAllCoordinators() {
+        coordinatorsById.clear();
+        coordinatorsByBootId.clear();
+        notifiedCoordinators.clear();
+    }
+
     Snapshot createSnapshot() {
         // Equal events are the same object, and comparing their contents would be slow.
         IdentityHashMap<Event, SharedEvent> sharedByEvent = new IdentityHashMap<>();

@@ -10,6 +10,13 @@ public final class UnsupportedLogException extends IllegalStateException {
         super(message);
     }
 
+    /** {@code difference} describes how this manager's state at {@code stateIndex} differs from the leader's. */
+    public static UnsupportedLogException createDivergence(long stateIndex, String difference) {
+        return new UnsupportedLogException(("this manager's state has diverged: at state index %s %s; start it with the"
+                        + " release of that leader and, if it stops again, with an empty data directory")
+                .formatted(stateIndex, difference));
+    }
+
     /** Throws if this release does not know the rules and records of {@code clusterVersion}. It replays all earlier ones. */
     public static void requireKnownVersion(int clusterVersion) {
         if (clusterVersion > ClusterVersion.SUPPORTED.newest()) {
