@@ -46,6 +46,7 @@ public final class BoundQuery {
     private final VirtualTableReader virtualTables;
     private final BoundPlan plan;
     private final WriteRules writeRules;
+    private final boolean omitsWrite;
     private final Map<VirtualTableDefinition, List<? extends List<? extends @Nullable Object>>> virtualRows =
             new HashMap<>();
 
@@ -56,9 +57,28 @@ public final class BoundQuery {
         this.statement = statement;
         this.bindings = bindings;
         this.virtualTables = virtualTables;
+        omitsWrite = false;
         plan = statement.bindPlan(bindings, layout, /* assumesColocation= */ true);
         AnalyzedStatement.Write write = statement.getAnalysis().write();
         writeRules = write == null ? WriteRules.NONE : write.rowLogic().bindRules(bindings::foldConstants);
+    }
+
+    private BoundQuery(BoundQuery insert) {
+        statement = insert.statement;
+        bindings = insert.bindings;
+        virtualTables = insert.virtualTables;
+        omitsWrite = true;
+        plan = omitWrite(insert.plan);
+        writeRules = WriteRules.NONE;
+    }
+
+    /** Returns the query whose result is the rows of this {@code INSERT}, with all columns of the table. It writes nothing. */
+    public BoundQuery toInputQuery() {
+        return new BoundQuery(this);
+    }
+
+    private BoundPlan omitWrite(BoundPlan boundPlan) {
+        return omitsWrite ? new BoundPlan(boundPlan.stages(), boundPlan.scans(), null) : boundPlan;
     }
 
     /** Returns the rules for the writers of a {@linkplain #planDistributed distributed plan}. */
@@ -82,7 +102,7 @@ public final class BoundQuery {
 
     /** Returns null if the statement's result must not be cached. */
     public @Nullable PlanIdentity findIdentity() {
-        return PlanIdentity.tryCreate(plan, getPastTables());
+        return omitsWrite ? null : PlanIdentity.tryCreate(plan, getPastTables());
     }
 
     /** Records, in {@code usage}, the joins and windows for which a spread column would matter. */
@@ -125,7 +145,7 @@ public final class BoundQuery {
         if (schedule == null) {
             BoundPlan fallback = statement.bindPlan(bindings, target.layout(), /* assumesColocation= */ false);
             schedule = requireNonNull(
-                    schedulePlan(extension.apply(fallback), target), "a plan without co-location has no schedule");
+                    schedulePlan(extension.apply(omitWrite(fallback)), target), "a plan without co-location has no schedule");
         }
         schedules.put(schedule.plan().getRootStage(), schedule);
         return schedule.plan();

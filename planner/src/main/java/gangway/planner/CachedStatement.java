@@ -1,5 +1,6 @@
 package gangway.planner;
 
+import gangway.expression.Expressions;
 import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
@@ -43,7 +44,16 @@ final class CachedStatement {
                         analysis.outputs().stream(),
                         QueryNodes.listNodes(analysis.tree()).stream()
                                 .flatMap(node -> QueryNodes.getExpressions(node).stream()))
-                .anyMatch(FunctionRegistry::readsCatalog);
+                // A write is analyzed on a synchronized catalog anyway, and binding it again would skip values.
+                .anyMatch(value ->
+                        FunctionRegistry.readsCatalog(value) || (analysis.write() == null && usesSequence(value)));
+    }
+
+    private static boolean usesSequence(Expression value) {
+        return Expressions.containsNode(
+                value,
+                node -> node instanceof Expression.Call call
+                        && Stream.of("nextval(", "currval(", "setval(").anyMatch(call.signature()::startsWith));
     }
 
     int getShapeHash() {

@@ -259,7 +259,7 @@ final class EnforcedKeyTest extends ClientTestBase {
 
         client.assertError("42P09", "SELECT setval(pg_get_serial_sequence('moved', 'id'), 1)");
         client.assertError("42P09", "DROP INDEX moved_index");
-        client.assertError("42P07", "CREATE TABLE sharing (id integer DEFAULT nextval('moved_id_seq'::regclass))");
+        client.assertError("42P09", "CREATE TABLE sharing (id integer DEFAULT nextval('moved_id_seq'::regclass))");
     }
 
     @Test

@@ -67,6 +67,29 @@ class RequestIdTest extends ClientTestBase {
         assertThatNoException().isThrownBy(() -> cluster.executeSql(setId + "; CREATE SCHEMA after_role"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"254, true, 255", "255, true, 1", "1000, true, 1", "1000, false, 1001"})
+    void batchTakesEffectOnceOrIsRefused(int rowCount, boolean isAutoCommit, String expectedCount) throws SQLException {
+        for (SqlClient sender : List.of(client, otherClient)) {
+            sender.execute(setId);
+            sender.connection().setAutoCommit(isAutoCommit);
+            try (PreparedStatement insert = sender.connection().prepareStatement("INSERT INTO report VALUES (?)")) {
+                for (int index = 0; index < rowCount; index++) {
+                    insert.setInt(1, index);
+                    insert.addBatch();
+                }
+                if (expectedCount.equals("1")) {
+                    SqlClient.assertSqlState("0A000", insert::executeBatch);
+                } else {
+                    insert.executeBatch();
+                }
+            }
+            sender.connection().setAutoCommit(true);
+        }
+
+        client.assertRows("SELECT count(*) FROM report", expectedCount);
+    }
+
     @Test
     void repeatReadsCurrentRows() throws SQLException {
         client.execute(setId, "BEGIN", "TABLE report", "INSERT INTO report VALUES (2)", "COMMIT");

@@ -150,10 +150,12 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
         }
         List<ColumnSequence> sequences = new ArrayList<>(table.sequences());
         switch (action) {
-            case AlterAction.RestartSequence restart ->
+            case AlterAction.RestartSequence restart -> {
                 session.getSequences()
                         .restartSequence(
                                 table.id(), sequence, requireNonNullElse(restart.nextValue(), sequence.start()));
+                return;
+            }
             case AlterAction.SetIdentityKind set ->
                 sequences.set(sequences.indexOf(sequence), sequence.withColumn(sequence.columnId(), set.kind()));
             default -> sequences.remove(sequence);

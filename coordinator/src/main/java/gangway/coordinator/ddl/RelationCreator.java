@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -53,7 +54,12 @@ public final class RelationCreator {
         QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
         if (!skipIfPresent(name, statement.ifNotExists())) {
             List<ColumnDefinition> columns = new ArrayList<>();
-            for (SchemaStatement.ColumnSource source : statement.columns()) {
+            List<SchemaStatement.ColumnSource> sources = statement.columns().stream()
+                    .map(source -> source instanceof SchemaStatement.ColumnSpecification column
+                            ? SequenceDefaults.resolveSerial(column, name, view)
+                            : source)
+                    .toList();
+            for (SchemaStatement.ColumnSource source : sources) {
                 switch (source) {
                     case SchemaStatement.ColumnSpecification column ->
                         columns.add(
@@ -63,7 +69,7 @@ public final class RelationCreator {
             }
             TableDefinitions.checkColumns(columns);
             TableDefinition draft = addConstraints(
-                    new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()), statement);
+                    new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()), sources, statement);
             addTable(
                     draft,
                     ConstraintDefinitions.deriveLayout(
@@ -72,10 +78,10 @@ public final class RelationCreator {
         return "CREATE TABLE";
     }
 
-    private TableDefinition addConstraints(TableDefinition draft, SchemaStatement.CreateTable statement) {
+    private TableDefinition addConstraints(TableDefinition draft, List<SchemaStatement.ColumnSource> sources, SchemaStatement.CreateTable statement) {
         ConstraintDefinitions definitions = new ConstraintDefinitions(session, getSessionValues());
         TableDefinition table = draft;
-        for (SchemaStatement.ColumnSource source : statement.columns()) {
+        for (SchemaStatement.ColumnSource source : sources) {
             if (source instanceof SchemaStatement.ColumnSpecification specification
                     && specification.sequence() != null) {
                 ColumnDefinition column = table.columns().get(table.findColumnIndex(specification.name()));
@@ -85,6 +91,15 @@ public final class RelationCreator {
                 table = definitions.copyConstraints(table, original, like.includedProperties());
             }
         }
+        // A default may name one of the table's own sequences.
+        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+        for (SchemaStatement.ColumnSpecification specification :
+                Iterables.filter(sources, SchemaStatement.ColumnSpecification.class)) {
+            int index = table.findColumnIndex(specification.name());
+            columns.set(index, SequenceDefaults.bindNames(columns.get(index), table, view));
+        }
+        table = new TableDefinition(table.id(), table.name(), columns, table.distribution())
+                .withConstraints(table.constraints(), table.sequences());
         // A foreign key may refer to the table's own primary key.
         for (SchemaStatement.Constraint constraint : ImmutableList.sortedCopyOf(
                 Comparator.comparing(SchemaStatement.Constraint::kind), statement.constraints())) {

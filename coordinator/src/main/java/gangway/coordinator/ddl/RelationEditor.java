@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.coordinator.pgcatalog.SequenceRows;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
@@ -124,12 +125,7 @@ final class RelationEditor {
 
             case AlterAction.RenameColumn(String columnName, String newName) ->
                 renameColumn(relation, columnName, newName);
-            case AlterAction.SetDefault set ->
-                editColumn(
-                        ConstraintEditor.removeSerial(requireTable(relation), set.columnName()),
-                        set.columnName(),
-                        old -> TableDefinitions.bindDefault(
-                                old.withDefault(set.defaultText()), relation.name(), view, getSessionValues()));
+            case AlterAction.SetDefault set -> setDefault(requireTable(relation), set);
             case AlterAction.SetNotNull(String columnName, boolean isNotNull) -> {
                 if (isNotNull) {
                     requireNoNulls(requireTable(relation), columnName, SqlText.quoteIdentifier(columnName));
@@ -195,16 +191,32 @@ final class RelationEditor {
         return queries.createContext(session.getCatalogView()).getSession();
     }
 
+    private void setDefault(TableDefinition table, AlterAction.SetDefault action) {
+        CatalogView view = session.getCatalogView();
+        ColumnDefinition old = table.columns().get(CatalogView.requireColumnIndex(table, action.columnName()));
+        ColumnDefinition column = SequenceDefaults.bindNames(
+                TableDefinitions.bindDefault(
+                        old.withDefault(action.defaultText()), table.name(), view, getSessionValues()),
+                table,
+                view);
+        // Setting the default that a serial column has must not drop the sequence that it names.
+        if (!SequenceRows.isOwnDefault(table, column)) {
+            editColumn(ConstraintEditor.removeSerial(table, action.columnName()), action.columnName(), _ -> column);
+        }
+    }
+
     private void addColumn(TableDefinition table, AlterAction.AddColumn action) {
         if (action.ifNotExists() && table.findColumnIndex(action.column().name()) >= 0) {
             session.sendNotice("column \"%s\" of relation \"%s\" already exists, skipping"
                     .formatted(action.column().name(), table.name().name()));
             return;
         }
+        SchemaStatement.ColumnSpecification specification =
+                SequenceDefaults.resolveSerial(action.column(), table.name(), session.getCatalogView());
         ColumnDefinition column = TableDefinitions.createColumn(
-                table.nextColumnId(), action.column(), table.name(), session.getCatalogView(), getSessionValues());
-        if (action.column().sequence() != null) {
-            addGeneratedColumn(table, column, action.column().sequence());
+                table.nextColumnId(), specification, table.name(), session.getCatalogView(), getSessionValues());
+        if (specification.sequence() != null) {
+            addGeneratedColumn(table, column, specification.sequence());
             return;
         }
         Expression defaultValue = Analyzer.analyzeDefault(column);

@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -66,8 +67,15 @@ public final class SchemaStatements {
                 new FunctionStatements(session, queries).executeStatement(function);
             case SchemaStatement.CreateSchema create -> createSchema(create);
             case SchemaStatement.CreateIndex create -> createIndex(create);
-            case SchemaStatement.Drop drop -> dropObjects(drop);
-            case SchemaStatement.Alter alter -> alterObject(alter);
+            case SchemaStatement.Drop drop ->
+ SequenceDefaults.executeWithDependents(transaction, drop.isCascade(), () -> dropObjects(drop));
+            case SchemaStatement.Alter alter ->
+                SequenceDefaults.executeWithDependents(
+                        transaction,
+                        Iterables.any(
+                                alter.actions(),
+                                action -> action instanceof AlterAction.DropColumn drop && drop.isCascade()),
+                        () -> alterObject(alter));
             case SchemaStatement.Truncate truncate -> truncateTables(truncate);
             case SchemaStatement.HistoryStatement history ->
                 new HistoryStatements(session).executeStatement(history, queries);
@@ -250,10 +258,10 @@ public final class SchemaStatements {
             TableDefinition table = view.requireWritableTable(name);
             view.getAccess().requirePrivilege(table, Privilege.TRUNCATE);
             transaction.addChange(new CatalogChange.TruncateTable(table.id()));
-            for (ColumnSequence sequence :
-                    statement.restartsSequences() ? table.sequences() : List.<ColumnSequence>of()) {
+            if (statement.restartsSequences() && !table.sequences().isEmpty()) {
                 view.getAccess().requireOwner(table);
-                session.getSequences().restartSequence(table.id(), sequence, sequence.start());
+                table.sequences()
+                        .forEach(sequence -> session.getSequences().restartSequence(table.id(), sequence, sequence.start()));
             }
         }
         return "TRUNCATE TABLE";

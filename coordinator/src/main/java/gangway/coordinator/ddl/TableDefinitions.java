@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.coordinator.pgcatalog.SequenceNames;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -56,7 +57,8 @@ public final class TableDefinitions {
         Relation table = new TableDefinition(0, tableName, List.of(), new Distribution.Replicated());
         try {
             return StoredTexts.bindDefault(
-                    column,
+                    // Without its cast, a sequence name is left to SequenceDefaults.
+                    SequenceNames.mapNames(column, UnaryOperator.identity()),
                     name -> name.equals(tableName) ? table : view.findRelation(name),
                     view.getSearchPath(),
                     session);

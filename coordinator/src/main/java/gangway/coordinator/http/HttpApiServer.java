@@ -1,5 +1,7 @@
 package gangway.coordinator.http;
 
+import gangway.control.catalog.User;
+import java.util.Map;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
@@ -107,7 +109,9 @@ public final class HttpApiServer {
             exchange.checkMethod("POST");
             Identity identity = guard.authenticateUser(exchange);
             authenticator.createMissingTeam(identity);
-            tickets.submitQuery(exchange, identity);
+            // The login has synchronized the catalog.
+            User user = queries.getControlPlane().getCatalog().users().get(identity.userName());
+            tickets.submitQuery(exchange, identity, user == null ? Map.of() : user.settings());
         } else if (ticketPath.matches()) {
             Identity identity = guard.authenticateUser(exchange);
             long ticketId = Long.parseLong(ticketPath.group("ticketId"));

@@ -1,5 +1,6 @@
 package gangway.coordinator.http;
 
+import gangway.coordinator.state.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +24,7 @@ final class SubmissionParser {
 
     private SubmissionParser() {}
 
-    static QueryRequest parseSubmission(Exchange exchange, Identity identity) {
+    static QueryRequest parseSubmission(Exchange exchange, Identity identity, Map<String, String> userDefaults) {
         JsonNode fields = exchange.readJson();
         // A misspelled request_id would otherwise make a retry run twice.
         for (String name : fields.propertyNames()) {
@@ -39,7 +40,7 @@ final class SubmissionParser {
                 requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH,
                 "request_id",
                 "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
-        Map<String, String> settings = new TreeMap<>();
+        Map<String, String> settings = new TreeMap<>(userDefaults);
         Priority priority = readPriority(fields);
         if (priority != null) {
             settings.put(Priority.SETTING, priority.getSqlName());
@@ -54,7 +55,7 @@ final class SubmissionParser {
                         "http",
                         requestId,
                         requireNonNull(sql),
-                        settings,
+                        new TreeMap<>(Settings.create(identity, settings).getExecutionValues()),
                         /* isDetached= */ true)
                 .withUser(identity.userId(), identity.isAdministrator());
     }

@@ -55,10 +55,10 @@ final class TicketResource {
         ticketFields = TicketsTable.listColumns();
     }
 
-    void submitQuery(Exchange exchange, Identity identity) throws IOException {
+    void submitQuery(Exchange exchange, Identity identity, Map<String, String> userDefaults) throws IOException {
         QueryRequest request = queries.getAuditReporter()
                 .describeRequest(
-                        callWithTransferPermit(identity, () -> SubmissionParser.parseSubmission(exchange, identity)),
+                        callWithTransferPermit(identity, () -> SubmissionParser.parseSubmission(exchange, identity, userDefaults)),
                         exchange.getClientAddress());
         Ticket ticket;
         try {

@@ -1,5 +1,8 @@
 package gangway.coordinator.pgcatalog;
 
+import gangway.coordinator.security.AccessControl;
+import gangway.control.catalog.Privilege;
+import java.util.regex.Pattern;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -25,25 +28,46 @@ public final class SequenceRows {
             return Oids.getNamedPartOid(Oids.getRelationOid(table.id()), "sequence", sequence.name());
         }
 
-        String formatName() {
-            return Identifiers.quoteIfNeeded(table.name().schema()) + "." + Identifiers.quoteIfNeeded(sequence.name());
+        public String formatName() {
+            return SequenceRows.formatName(table.name().schema(), sequence.name());
+        }
+
+        /** Returns the greatest value of the column's type. */
+        public long getMaxValue() {
+            DataType type = table.getColumn(sequence.columnId()).type();
+            return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * PostgresTypes.getLength(type));
         }
     }
 
+    /** A default that is one call on a name with a schema, which PostgreSQL shows with a cast. */
+    private static final Pattern BOUND_CALL = Pattern.compile("^(nextval\\('[^']*\\.[^']*')\\)$");
+
     private SequenceRows() {}
+
+    public static String formatName(String schema, String name) {
+        return Identifiers.quoteIfNeeded(schema) + "." + Identifiers.quoteIfNeeded(name);
+    }
+
+    /** Throws 42501 unless {@code access} may take values of the sequences of {@code table}. */
+    public static void requireUsage(AccessControl access, TableDefinition table) {
+        if ((!access.isOwner(table) || access.isReadOnly()) && !access.hasPrivilege(table, Privilege.UPDATE)) {
+            access.requirePrivilege(table, Privilege.INSERT);
+        }
+    }
+
+    public static SqlException createMissingError(Object name) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "sequence \"%s\" does not exist".formatted(name));
+    }
 
     /** Returns the sequence that the first argument identifies, by name or by identifier. */
     public static SequenceEntry requireSequence(CatalogView view, FunctionArguments arguments) {
         return (arguments.isString(0)
                         ? findSequence(view, SqlParser.parseQualifiedName(arguments.getString(0)))
                         : findSequence(view.getCatalog(), arguments.getInt(0)))
-                .orElseThrow(() -> new SqlException(
-                        SqlState.UNDEFINED_TABLE,
-                        "sequence \"%s\" does not exist"
-                                .formatted(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0))));
+                .orElseThrow(() -> createMissingError(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0)));
     }
 
-    static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {
+    public static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {
         Predicate<SequenceEntry> hasName = entry -> entry.sequence().name().equals(name.getName());
         TableDefinition owner =
                 view.searchTable(name, table -> listEntries(table).anyMatch(hasName));
@@ -67,9 +91,21 @@ public final class SequenceRows {
     /** Returns the default that the catalogs show. An identity column has none. */
     static @Nullable String findDefaultText(Relation relation, ColumnDefinition column) {
         SequenceEntry entry = findSequence(relation, column);
-        return entry != null && entry.sequence().kind() == ColumnSequence.Kind.SERIAL
-                ? "nextval('%s'::regclass)".formatted(entry.formatName().replace("'", "''"))
-                : column.defaultSql();
+        if (entry != null && entry.sequence().kind() == ColumnSequence.Kind.SERIAL) {
+            return "nextval('%s'::regclass)".formatted(entry.formatName().replace("'", "''"));
+        }
+        return column.defaultSql() == null ? null : formatDefault(column.defaultSql());
+    }
+
+    /** Returns whether the bound default of {@code column} is the one that its own sequence implies. */
+    public static boolean isOwnDefault(TableDefinition table, ColumnDefinition column) {
+        return column.defaultSql() != null
+                && findSequence(table, column) != null
+                && formatDefault(column.defaultSql()).equals(findDefaultText(table, column.withDefault(null)));
+    }
+
+    private static String formatDefault(String sql) {
+        return BOUND_CALL.matcher(sql).replaceFirst("$1::regclass)");
     }
 
     /** Returns {@code ALWAYS} or {@code BY DEFAULT} for an identity column, and otherwise null. */
@@ -83,7 +119,7 @@ public final class SequenceRows {
     static Stream<CatalogRow> listSequences(CatalogObjects objects) {
         return listEntries(objects.getCatalog()).map(entry -> {
             DataType type = entry.table().getColumn(entry.sequence().columnId()).type();
-            long maxValue = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * PostgresTypes.getLength(type));
+            long maxValue = entry.getMaxValue();
             boolean isAscending = entry.sequence().increment() > 0;
             return new CatalogRow()
                     .set("seqrelid", entry.getOid())
@@ -144,11 +180,11 @@ public final class SequenceRows {
                 .filter(entry -> entry.sequence().kind() != ColumnSequence.Kind.SERIAL);
     }
 
-    private static Stream<SequenceEntry> listEntries(Catalog catalog) {
+    static Stream<SequenceEntry> listEntries(Catalog catalog) {
         return catalog.tables().values().stream().map(Table::definition).flatMap(SequenceRows::listEntries);
     }
 
-    private static Stream<SequenceEntry> listEntries(TableDefinition table) {
+    public static Stream<SequenceEntry> listEntries(TableDefinition table) {
         return table.sequences().stream().map(sequence -> new SequenceEntry(table, sequence));
     }
 }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ExtendedQueryHandler {
+    /** After this many statements of a batch, the JDBC driver sends a Sync, which in autocommit mode ends their transaction. */
+    private static final int JDBC_STATEMENT_COUNT_PER_SYNC = 255;
+
     private final MessageWriter writer;
     private final Session session;
     private final ResultSender resultSender;
@@ -43,6 +46,9 @@ final class ExtendedQueryHandler {
 
     /** The writes that wait for the client's next statements. While there is one, no result is withheld. */
     private @Nullable PipelinedBatch batch;
+
+    /** The statements since the last Sync that the JDBC driver may have sent. */
+    private int jdbcStatementCount;
 
     private record WithheldResult(Portal portal, StatementResult result, long maxRowCount) {}
 
@@ -164,6 +170,9 @@ final class ExtendedQueryHandler {
         Portal portal = session.getPortals().getPortal(name);
         // The JDBC driver limits the rows of a statement that returns none to 1.
         long maxRowCount = rowLimit > 0 && portal.getColumns() != null ? rowLimit : RowStream.ALL_ROWS;
+        if (rowLimit == 1 && portal.getColumns() == null) {
+            jdbcStatementCount++;
+        }
         boolean canWait = name.isEmpty()
                 && maxRowCount == RowStream.ALL_ROWS
                 && !portal.isStarted()
@@ -219,6 +228,15 @@ final class ExtendedQueryHandler {
     }
 
     void handleSync() {
+        boolean mayContinueBatch = jdbcStatementCount == JDBC_STATEMENT_COUNT_PER_SYNC;
+        jdbcStatementCount = 0;
+        if (mayContinueBatch && session.hasImplicitRequestId()) {
+            finishPendingWrites();
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "gangway.request_id cannot cover this batch, because in autocommit mode the JDBC driver commits it in parts",
+                    "Call setAutoCommit(false), and commit after the batch.");
+        }
         if (batch != null && !batch.isSingleMessage()) {
             takeBatch().runAndReply(statements -> {
                 session.executeBatch(statements);

@@ -1,5 +1,8 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.execution.ReadSet;
+import gangway.coordinator.execution.StatementPlanner;
+import gangway.columnar.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -36,6 +39,37 @@ record ChangeRunner(SessionState session, TicketClient tickets) {
                 query.getWriteTarget().table(), invocation.bound().getWriteRules(), rows);
         return runChanges(input, List.of(new RowStatement(query, invocation.parameters())), invocation.context())
                 .getFirst();
+    }
+
+    /** Like {@link #runInsert}, for rows that read stored tables. The workers compute them under a ticket of their own. */
+    WriteOutcome queryAndInsertRows(QueryInvocation invocation) {
+        AnalyzedQuery query = invocation.query();
+        BatchBuilder rows = new BatchBuilder(query.getWriteTarget().table().getColumnTypes());
+        QueryHandle handle = tickets.submitWork(
+                query.sql(),
+                new QuerySpecification.DistributedWork(
+                        new StatementPlanner(invocation.bound().toInputQuery()),
+                        session.getSettings().getMaxThreadsPerWorker(),
+                        null),
+                null,
+                view -> {
+                    if (!query.isCurrent(new PastResolver(session, view, invocation.context(), invocation.parameters()))) {
+                        throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "a relation of the statement has changed while it was queued");
+                    }
+                    query.checkPrivileges(view);
+                });
+        try (RowStream stream = tickets.awaitRows(handle);
+                SessionMemory.Allocation memory = session.getMemory().openAllocation()) {
+            stream.readRows(RowStream.ALL_ROWS, (batch, rowIndex) -> {
+                rows.appendRange(batch, rowIndex, 1);
+                memory.resize(5 * rows.getRetainedBytes());
+            });
+            session.getTransaction()
+                    .recordRead(new ReadSet(handle.getReadSet().catalogVersion(), invocation.listUsedTables()));
+            return runInsert(invocation, rows.build());
+        }
     }
 
     List<WriteOutcome> runChanges(ChangeInput input, List<RowStatement> statements, EvaluationContext context) {

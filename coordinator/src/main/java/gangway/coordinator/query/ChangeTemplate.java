@@ -62,7 +62,9 @@ final class ChangeTemplate {
         PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
         return target != null
                 && query.literalRows() == null
-                && !target.rowLogic().inputValues().isEmpty();
+                && !target.rowLogic().inputValues().isEmpty()
+                // RETURNING is evaluated after the whole batch, when currval has the value of its last statement.
+                && !Iterables.any(target.rowLogic().returnedValues(), FunctionRegistry::containsSideEffect);
     }
 
     /**

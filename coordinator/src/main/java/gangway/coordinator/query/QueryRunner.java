@@ -72,7 +72,12 @@ public final class QueryRunner {
     }
 
     public EvaluationContext createContext(CatalogView view) {
-        EvaluationContext context = new StatementContext(session, directory, view);
+        return createContext(view, null);
+    }
+
+    /** Returns the context of a statement that evaluates the defaults of {@code writtenTable}. */
+    EvaluationContext createContext(CatalogView view, @Nullable TableDefinition writtenTable) {
+        EvaluationContext context = new StatementContext(session, directory, view, writtenTable);
         return view.isOwnerView() ? new OwnerContext(session, context, view) : context;
     }
 
@@ -180,7 +185,8 @@ public final class QueryRunner {
 
     private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView sessionView) {
         CatalogView view = query.selectView(session, sessionView);
-        EvaluationContext context = createContext(view);
+        PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
+        EvaluationContext context = createContext(view, target == null ? null : target.table());
         PastResolver resolver = new PastResolver(session, view, context, parameters);
         AnalyzedQuery currentQuery = query.isCurrent(resolver)
                 ? query
@@ -326,7 +332,10 @@ public final class QueryRunner {
         Batch rows = localPlan == null ? null : invocation.tryComputeInsertedRows(localPlan);
         if (rows == null) {
             insertBuffer.flushRows();
-            return runDistributedWrite(invocation);
+            // The writers would return the rows by shard.
+            return target.rowLogic().isOrdered()
+                    ? new ChangeRunner(session, tickets).queryAndInsertRows(invocation)
+                    : runDistributedWrite(invocation);
         }
         // The statement must wait for the check of its keys. The flush of a buffer would need the INSERT privilege,
         // which a refresh does not.

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.plan.catalog.TableDefinition;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.activity.SessionRequest;
 import gangway.coordinator.backup.BackupFunctions;
@@ -21,9 +22,11 @@ final class StatementContext implements EvaluationContext {
     private final SessionDirectory directory;
     private final CatalogView view;
     private final SessionValues values;
+    private final SequenceFunctions sequenceFunctions;
     private @Nullable CatalogFunctions catalogFunctions;
 
-    StatementContext(SessionState session, SessionDirectory directory, CatalogView view) {
+    StatementContext(SessionState session, SessionDirectory directory, CatalogView view, @Nullable TableDefinition writtenTable) {
+        sequenceFunctions = new SequenceFunctions(session, view, writtenTable);
         this.session = session;
         this.directory = directory;
         this.view = view;
@@ -91,8 +94,8 @@ final class StatementContext implements EvaluationContext {
             case "gangway_stage_table" -> new BackupFunctions(session).stageTable(arguments);
             case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
             case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);
-            case "nextval", "currval", "setval" -> new SequenceFunctions(session, view).callFunction(name, arguments);
-            case "lastval" -> session.getSequences().getLatestValue();
+            case "nextval", "currval", "setval" -> sequenceFunctions.callFunction(name, arguments);
+            case "lastval" -> sequenceFunctions.getLatestValue();
             default -> {
                 if (catalogFunctions == null) {
                     catalogFunctions = new CatalogFunctions(view);
@@ -104,7 +107,7 @@ final class StatementContext implements EvaluationContext {
 
     @Override
     public long[] reserveSequenceValues(long tableId, int sequenceId, int count) {
-        return new SequenceFunctions(session, view).reserveValues(tableId, sequenceId, count);
+        return sequenceFunctions.reserveValues(tableId, sequenceId, count);
     }
 
     private boolean signalSession(int processId, boolean isTermination) {

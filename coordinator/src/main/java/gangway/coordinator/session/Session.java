@@ -63,7 +63,7 @@ public final class Session implements AutoCloseable {
                 queries,
                 new SessionStatements(state, queries, transactionControl, preparedStatements, portals),
                 transactionControl,
-                new WriteRecorder(state.getRequestIds(), transactionControl),
+                new WriteRecorder(state.getRequestIds(), state.getSequences(), transactionControl),
                 retry);
         state.getTransaction().releaseCachedCatalog();
     }
@@ -219,6 +219,12 @@ public final class Session implements AutoCloseable {
     /** Declares that the client has the result of the latest statement, which therefore must not run again. */
     public void preventRetry() {
         retry.forgetWrite();
+    }
+
+    /** Returns whether the end of the request would commit a request id. */
+    public boolean hasImplicitRequestId() {
+        return getTransactionStatus() == TransactionStatus.IDLE
+                && !state.getRequestIds().getLatestId().isEmpty();
     }
 
     /** Returns whether a conflict of the commit would make the latest statement run again. */

@@ -143,6 +143,7 @@ public final class SessionManager {
             PreparedQuery prepared = invocation.query().prepared();
             PreparedQuery.WriteTarget target = prepared.findWriteTarget();
             if (target != null) {
+                session.getTransaction().requireWritable(target.operation().name());
                 session.getTransaction()
                         .requireWritePrivileges(
                                 target.table().id(), invocation.query().listWritePrivileges());

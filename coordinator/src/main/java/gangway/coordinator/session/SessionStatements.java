@@ -87,6 +87,8 @@ final class SessionStatements {
             case SessionStatement.Rollback(boolean isChained) ->
                 new Command(transactionControl.endBlock(false, isChained));
             case SessionStatement.NoOperation(String commandTag) -> new Command(commandTag);
+            case SessionStatement.DiscardSequences() ->
+                runCommand("DISCARD SEQUENCES", session.getSequences()::forgetValues);
             case SessionStatement.DiscardTemporary() -> runCommand("DISCARD TEMP", this::dropTemporaryTables);
             case SessionStatement.LockForReading lock ->
                 runCommand("LOCK TABLE", () -> transactionControl.lockForReading(lock));
@@ -257,6 +259,7 @@ final class SessionStatements {
         transaction.requireSingleStatement("DISCARD ALL");
         portals.closeAll();
         preparedStatements.removeAll();
+        session.getSequences().forgetValues();
         session.getSettingEditor().changeSetting(Setting.ROLE.getSqlName(), null, false);
         session.getSettingEditor().resetSettings();
         dropTemporaryTables();

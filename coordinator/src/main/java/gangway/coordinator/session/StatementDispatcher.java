@@ -181,7 +181,7 @@ final class StatementDispatcher {
         } else if (prepared.syntax() instanceof SchemaStatement.Maintain) {
             result = retry.executeWrite(prepared, () -> transactionControl.retryAsRepeat(execution));
         } else {
-            result = transactionControl.retryAsRepeat(execution);
+            result = recorder.executeRead(prepared, parameters, () -> transactionControl.retryAsRepeat(execution));
         }
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
             StatementAuditLog.logStatement(session.getLatestIdentity(), prepared.syntax(), prepared.sql());

@@ -100,6 +100,8 @@ final class TransactionControl {
         if (isRepeat) {
             queries.discardInserts();
             transaction.discardChanges();
+            // The original's writes have taken values that this session does not know.
+            session.getSequences().forgetValues();
             if (!wasKnown) {
                 // The snapshot may lack the original's writes, which replace the discarded ones.
                 transaction.discardSnapshot();
@@ -168,6 +170,7 @@ final class TransactionControl {
             transaction.commit(null);
         }
         session.getRecorder().recordCommit();
+        session.getSequences().endTransaction();
         requestIds.startNextTransaction();
         portals.holdAfterCommit();
     }
@@ -195,6 +198,7 @@ final class TransactionControl {
     void restart(SqlError conflict) {
         queries.discardInserts();
         transaction.restart(conflict);
+        session.getSequences().endTransaction();
         session.getRecorder().recordFailedCommit();
         requestIds.clearStatements();
     }
@@ -203,6 +207,7 @@ final class TransactionControl {
         queries.discardInserts();
         portals.closeAfterRollback();
         transaction.rollback();
+        session.getSequences().endTransaction();
         session.getRecorder().recordRollback(/* isWholeTransaction= */ true);
         requestIds.startNextTransaction();
     }
@@ -211,6 +216,7 @@ final class TransactionControl {
         transaction.requireBlock("ROLLBACK TO SAVEPOINT");
         queries.discardInserts();
         transaction.rollbackToSavepoint(name);
+        session.getSequences().forgetUndoneValues();
         session.getRecorder().recordRollback(/* isWholeTransaction= */ false);
         portals.closeSinceSavepoint(transaction.getSavepointId());
         requestIds.recordRollback(transaction.getSavepointId());
@@ -228,6 +234,7 @@ final class TransactionControl {
             // The id was meant for the failed statement, and must not pass to the next one.
             requestIds.attachPendingId();
             requestIds.startNextTransaction();
+            session.getSequences().endTransaction();
         }
     }
 

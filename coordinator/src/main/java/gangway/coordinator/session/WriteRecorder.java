@@ -1,5 +1,7 @@
 package gangway.coordinator.session;
 
+import gangway.columnar.SqlException;
+import gangway.coordinator.state.SessionSequences;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.CopyTarget;
@@ -26,9 +28,11 @@ final class WriteRecorder {
     private static final String COPY_TAG_PREFIX = "COPY ";
 
     private final RequestIds requestIds;
+    private final SessionSequences sequences;
     private final TransactionControl transactionControl;
 
-    WriteRecorder(RequestIds requestIds, TransactionControl transactionControl) {
+    WriteRecorder(RequestIds requestIds, SessionSequences sequences, TransactionControl transactionControl) {
+        this.sequences = sequences;
         this.requestIds = requestIds;
         this.transactionControl = transactionControl;
     }
@@ -84,6 +88,28 @@ final class WriteRecorder {
         }
         requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
         requestIds.recordStatement(statementHash, result.getWriteTag());
+        return result;
+    }
+
+    /** Runs a statement that is no write. If it calls {@code setval}, which a repeat skips, it is logged like one. */
+    StatementResult executeRead(
+            PreparedStatement statement, List<@Nullable Object> parameters, Supplier<StatementResult> execution) {
+        long setCount = sequences.getSetCount();
+        long readCount = sequences.getReadCount();
+        StatementResult result = execution.get();
+        try {
+            if (sequences.getReadCount() != readCount) {
+                requestIds.recordReturnedValue();
+            }
+            if (sequences.getSetCount() != setCount) {
+                requestIds.invalidateChecks();
+                var _ = isRepeat();
+                requestIds.recordStatement(requestIds.hashStatement(statement.sql(), parameters), "SELECT");
+            }
+        } catch (SqlException exception) {
+            result.close();
+            throw exception;
+        }
         return result;
     }
 

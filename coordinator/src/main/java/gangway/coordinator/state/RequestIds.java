@@ -1,5 +1,7 @@
 package gangway.coordinator.state;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -53,6 +55,8 @@ public final class RequestIds {
     private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
     private final Map<Long, int[]> parameterOidsByStatement = new TreeMap<>();
 
+    private final Multiset<String> effects = HashMultiset.create();
+
     /** An id that was set outside a transaction block, and that no transaction has used yet; empty if there is none. */
     private String pendingId;
 
@@ -60,6 +64,8 @@ public final class RequestIds {
     private @Nullable String checkedSearchPath;
     private boolean hasReusedSnapshot;
     private boolean hasSkippedAnalyze;
+    private boolean hasUnprotectedEffect;
+    private boolean hasReturnedOwnValue;
 
     RequestIds(SessionState session, String startupId) {
         this.session = session;
@@ -73,6 +79,12 @@ public final class RequestIds {
     }
 
     void setId(String id) {
+        if (hasUnprotectedEffect && !id.isEmpty()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "gangway.request_id cannot follow setval in a transaction, because a repeat would call it again",
+                    "Set the id first.");
+        }
         idAllocation.resize(MAX_BYTES_PER_ID * Math.max(0, transactionIds.size() - MAX_UNCOUNTED_ID_COUNT));
         pendingId = id;
         if (session.getTransaction().getStatus() != TransactionStatus.IDLE || !log.isEmpty()) {
@@ -102,6 +114,41 @@ public final class RequestIds {
             }
         }
         return original != null;
+    }
+
+    /** Like {@link #isRepeat}, for the middle of a statement, where the transaction can't become a repeat. */
+    boolean hasCommittedId() {
+        attachPendingId();
+        return original != null || (!session.isDetached() && Iterables.any(transactionIds, id -> fetchRecord(id) != null));
+    }
+
+    /**
+     * Returns the record with which {@code effect}, which commits outside the transaction, does so only once for all runs of the
+     * transaction. Returns null if it has no id. A detached statement may run again without one, and keeps its start time then.
+     */
+    @Nullable
+    RequestRecord createEffectRecord(String effect) {
+        SessionState.StatementStart statement = session.getLatestStatement();
+        List<String> ids = transactionIds.isEmpty() && session.isDetached()
+                ? List.of(Long.toString(statement.timeMicros()))
+                : List.copyOf(transactionIds);
+        if (ids.isEmpty()) {
+            hasUnprotectedEffect = true;
+            return null;
+        }
+        int earlierCount = effects.add(effect, 1);
+        // No client's id contains a NUL character.
+        return new RequestRecord(
+                session.getLatestIdentity().team(),
+                ids.stream()
+                        .map(id -> createKey("%s\0%s %s".formatted(id, effect, earlierCount)))
+                        .toList(),
+                List.of());
+    }
+
+    /** Follows a query that has returned {@code currval} or {@code lastval}. If a write took that value, the original has another. */
+    public void recordReturnedValue() {
+        hasReturnedOwnValue |= original == null && !log.isEmpty();
     }
 
     /** Returns whether {@link #isRepeat} has returned true. */
@@ -272,6 +319,7 @@ public final class RequestIds {
         RequestRecord recorded = requireNonNull(original);
         // Changes without a statement come from a function, and can't be compared.
         if (!hasStatements()
+                || hasReturnedOwnValue
                 || (recorded.parameterKindDigest() != 0
                         && recorded.parameterKindDigest() != log.getParameterKindDigest())
                 || !log.hasSameStatements(recorded.statements())
@@ -303,6 +351,7 @@ public final class RequestIds {
 
     public void clearStatements() {
         log.clear();
+        effects.clear();
         parameterOidsByStatement.clear();
         statementCountsBySavepointId.clear();
     }
@@ -316,6 +365,8 @@ public final class RequestIds {
         checkedSearchPath = null;
         hasReusedSnapshot = false;
         hasSkippedAnalyze = false;
+        hasUnprotectedEffect = false;
+        hasReturnedOwnValue = false;
         retainedReads.clear();
     }
 

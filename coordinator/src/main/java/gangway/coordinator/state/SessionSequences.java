@@ -1,5 +1,11 @@
 package gangway.coordinator.state;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
+import gangway.control.catalog.Privilege;
+import gangway.columnar.ErrorKind;
+import gangway.columnar.SqlError;
+import gangway.plan.catalog.TableDefinition;
 import com.google.common.math.LongMath;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -34,6 +40,12 @@ public final class SessionSequences {
     private final Map<SequenceKey, Long> currentValues = new HashMap<>();
     private @Nullable Long latestValue;
 
+    /** The committed {@code nextColumnId}, which a restart raises, of each table before the transaction called {@code nextval} on it. */
+    private final Map<Long, Integer> nextColumnIdsByTableId = new HashMap<>();
+
+    private long setCount;
+    private long readCount;
+
     SessionSequences(SessionState session) {
         this.session = session;
     }
@@ -48,6 +60,28 @@ public final class SessionSequences {
             currentValues.put(new SequenceKey(table.getId(), sequence.id()), latestValue);
         }
         return values;
+    }
+
+    /** Precedes {@code nextval}, whose value the transaction must not store after a concurrent restart of the sequence. */
+    public synchronized void guardTable(long tableId) {
+        TableDefinition table = getControlPlane().getCatalog().findTable(tableId);
+        if (table != null) {
+            nextColumnIdsByTableId.putIfAbsent(tableId, table.nextColumnId());
+        }
+    }
+
+    /** Precedes the commit of changes. A restart that the replica lacks followed the table's write, and conflicts with that. */
+    private void checkGuardedTables() {
+        nextColumnIdsByTableId.forEach((tableId, nextColumnId) -> {
+            TableDefinition table = getControlPlane().getCatalog().findTable(tableId);
+            if (table != null && table.nextColumnId() != nextColumnId) {
+                throw new SqlException(new SqlError(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "a concurrent transaction has altered table %s or restarted its sequence since nextval"
+                                        .formatted(table.name()))
+                        .withKind(ErrorKind.WRITE_CONFLICT));
+            }
+        });
     }
 
     /** Discards the values up to {@code lastValue}, if any remain. Unlike {@link #setValue}, it never repeats another session's values. */
@@ -80,14 +114,15 @@ public final class SessionSequences {
     }
 
     /** Runs {@code setval}. Unless {@code isUsed}, {@code value} is the next value, and not the last. */
-    public void setValue(long tableId, ColumnSequence sequence, long value, boolean isUsed) {
-        SequenceKey key = new SequenceKey(tableId, sequence.id());
+    public void setValue(Table table, ColumnSequence sequence, long value, boolean isUsed) {
+        SequenceKey key = new SequenceKey(table.getId(), sequence.id());
         long lastValue = isUsed ? value : sequence.advanceValue(value, -1);
         Map<SequenceKey, Long> values = findUncommittedValues(key);
         if (values == null) {
-            var _ = awaitCommit(getControlPlane().commitTransaction(List.of(createChange(key, lastValue)), List.of()));
+            commitValue(table, sequence, lastValue);
         }
         synchronized (this) {
+            setCount++;
             if (values != null) {
                 values.put(key, lastValue);
             }
@@ -97,14 +132,75 @@ public final class SessionSequences {
         }
     }
 
-    /** Makes {@code nextValue} the next value, as part of the transaction. */
+    /** Commits at once, and at most once for a request id, because a second time would repeat the values taken since. */
+    private void commitValue(Table table, ColumnSequence sequence, long lastValue) {
+        RequestIds requestIds = session.getRequestIds();
+        if (requestIds.hasCommittedId()) {
+            return;
+        }
+        try {
+            session.getTransaction()
+                    .commitSeparately(
+                            createChange(new SequenceKey(table.getId(), sequence.id()), lastValue),
+                            table.getId(),
+                            Privilege.UPDATE,
+                            requestIds.createEffectRecord("setval %s %s %s".formatted(table.getId(), sequence.id(), lastValue)));
+        } catch (SqlException exception) {
+            if (exception.getState() != SqlState.UNIQUE_VIOLATION) {
+                throw exception;
+            }
+            // The sequence may have been restarted since a failed transaction made this call.
+            session.synchronizeCatalog();
+            Table latest = getControlPlane().getCatalog().tables().getOrDefault(table.getId(), table);
+            Long latestLastValue = latest.attributes().lastValuesBySequenceId().get(sequence.id());
+            if (latestLastValue != null && Long.compare(lastValue, latestLastValue) == Long.signum(sequence.increment())) {
+                skipValues(latest, sequence, lastValue);
+            }
+        }
+    }
+
+    /** Returns the number of calls of {@code setval}. */
+    public synchronized long getSetCount() {
+        return setCount;
+    }
+
+    /** Returns the number of calls of {@code currval} and {@code lastval}. */
+    public synchronized long getReadCount() {
+        return readCount;
+    }
+
+    /** Makes {@code currval} and {@code lastval} undefined. */
+    public synchronized void forgetValues() {
+        currentValues.clear();
+        latestValue = null;
+    }
+
+    /** Follows the commit, the rollback or the restart of a transaction. */
+    public synchronized void endTransaction() {
+        uncommittedValues.clear();
+        nextColumnIdsByTableId.clear();
+    }
+
+    /** Follows a rollback to a savepoint. */
+    public synchronized void forgetUndoneValues() {
+        if (!uncommittedValues.isEmpty()) {
+            Set<CatalogChange> changes = Sets.newIdentityHashSet();
+            changes.addAll(session.getTransaction().listChanges());
+            uncommittedValues.keySet().retainAll(changes);
+        }
+    }
+
+    /** Makes {@code nextValue} the next value, as part of the transaction. Each unfinished write of the table then conflicts. */
     public void restartSequence(long tableId, ColumnSequence sequence, long nextValue) {
+        TableDefinition table = session.getTransaction().getCatalog().getTable(tableId).definition();
+        session.getTransaction().addChange(new CatalogChange.AlterTable(table.applySequenceRestart()));
         session.getTransaction()
                 .addChange(createChange(new SequenceKey(tableId, sequence.id()), sequence.advanceValue(nextValue, -1)));
     }
 
     /** Returns the value of {@code currval}. */
     public synchronized long getCurrentValue(long tableId, ColumnSequence sequence) {
+        readCount++;
         return requireDefined(
                 currentValues.get(new SequenceKey(tableId, sequence.id())),
                 "currval of sequence \"%s\"".formatted(sequence.name()));
@@ -112,11 +208,15 @@ public final class SessionSequences {
 
     /** Returns the value of {@code lastval}. */
     public synchronized long getLatestValue() {
+        readCount++;
         return requireDefined(latestValue, "lastval");
     }
 
     /** Adds the last values of the transaction's own sequences to it, before its commit. */
     synchronized void addUncommittedValues() {
+        if (session.getTransaction().hasChanges()) {
+            checkGuardedTables();
+        }
         Map<SequenceKey, Long> lastValues = new LinkedHashMap<>();
         for (Map<SequenceKey, Long> values : List.copyOf(uncommittedValues.values())) {
             values.keySet().forEach(key -> {
@@ -127,7 +227,6 @@ public final class SessionSequences {
                 }
             });
         }
-        uncommittedValues.clear();
         lastValues.forEach((key, value) -> {
             if (session.getTransaction().getCatalog().findTable(key.tableId()) != null) {
                 session.getTransaction().addChange(createChange(key, value));
@@ -171,10 +270,15 @@ public final class SessionSequences {
                 key.tableId(), new AttributeChange.SetSequenceValue(key.sequenceId(), lastValue));
     }
 
-    private static long requireDefined(@Nullable Long value, String description) {
+    private long requireDefined(@Nullable Long value, String description) {
         if (value == null) {
-            throw new SqlException(
+            SqlError error = new SqlError(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, description + " is not yet defined in this session");
+            throw new SqlException(
+                    session.getRequestIds().isKnownRepeat()
+                            ? error.withDetail("The request id has already committed, so this transaction has skipped its writes.")
+                                    .withHint("Read the row by its other columns.")
+                            : error);
         }
         return value;
     }

@@ -441,6 +441,10 @@ public final class SessionState implements StatementRecorder.Source {
         return latestIdentity.team();
     }
 
+    boolean isDetached() {
+        return client.equals(SessionClient.DETACHED);
+    }
+
     public SessionSequences getSequences() {
         return sequences;
     }

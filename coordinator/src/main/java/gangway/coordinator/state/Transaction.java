@@ -411,6 +411,16 @@ public final class Transaction {
         startNextTransaction();
     }
 
+    /** Commits {@code change} at once and outside the transaction, if the user then has {@code privilege} on {@code tableId}. */
+    void commitSeparately(CatalogChange change, long tableId, Privilege privilege, @Nullable RequestRecord request) {
+        Catalog committed = controlPlane.getCatalog();
+        ChangeList separateChanges = new ChangeList(controlPlane);
+        separateChanges.addPreconditions(
+                new Preconditions(accessFactory.apply(committed), committed).addPrivileges(tableId, Set.of(privilege)));
+        separateChanges.addChange(change, 0);
+        committer.commitChanges(separateChanges, /* isSingleStatement= */ true, request, List.of());
+    }
+
     private void restoreLastSavepoint(SqlError cause) {
         Savepoint savepoint = savepoints.getLast();
         changes.rollbackToMark(savepoint.mark(), cause);

@@ -70,6 +70,15 @@ public record TableDefinition(
                 sequences);
     }
 
+    /**
+     * Returns the next version, in which a sequence is restarted. It skips a column id, so that it differs from this one in more
+     * than its layout, and rows that were computed for this one are not stored in it.
+     */
+    public TableDefinition applySequenceRestart() {
+        return new TableDefinition(
+                id, name, columns, distribution, schemaVersion + 1, nextColumnId + 1, clusterKeys, constraints, sequences);
+    }
+
     /** Returns the next version, which has {@code newColumns} and {@code newClusterKeys}. */
     public TableDefinition applyLayout(List<ColumnDefinition> newColumns, List<ClusterKey> newClusterKeys) {
         int newNextColumnId =

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param inputValues for the {@code INSERT} of a few rows of values, those rows one after another. For an {@code UPDATE} or {@code DELETE} by key, a
  *     row that has the key, and otherwise NULL. Empty for any other statement.
  * @param returnedValues those of {@code RETURNING}, which read the columns of the table
+ * @param isOrdered whether {@code RETURNING} must keep the order of several rows of {@code VALUES}
  */
-public record RowLogic(@Nullable RowChange change, List<Expression> inputValues, List<Expression> returnedValues) {
+public record RowLogic(@Nullable RowChange change, List<Expression> inputValues, List<Expression> returnedValues, boolean isOrdered) {
     /** Returns the rules for the writers of the statement's own plan, with {@code binder} applied to their expressions. */
     public WriteRules bindRules(UnaryOperator<Expression> binder) {
         return new WriteRules(
@@ -27,6 +28,6 @@ public record RowLogic(@Nullable RowChange change, List<Expression> inputValues,
         return new RowLogic(
                 change == null ? null : change.mapExpressions(mapper),
                 inputValues.stream().map(mapper).toList(),
-                returnedValues.stream().map(mapper).toList());
+                returnedValues.stream().map(mapper).toList(), isOrdered);
     }
 }

@@ -58,6 +58,7 @@ final class RowLogicAnalyzer {
     private @Nullable RowChange change;
     private List<Expression> inputValues = List.of();
     private List<Field> returnedFields = List.of();
+    private boolean isOrdered;
 
     RowLogicAnalyzer(AnalysisContext context, Scope scope, WriteAnalyzer writes, WriteAnalyzer.TargetScan target) {
         this.context = context;
@@ -68,7 +69,11 @@ final class RowLogicAnalyzer {
     }
 
     RowLogic getLogic() {
-        return new RowLogic(change, inputValues, Field.getValues(returnedFields));
+        return new RowLogic(change, inputValues, Field.getValues(returnedFields), isOrdered);
+    }
+
+    void setOrdered(boolean newIsOrdered) {
+        isOrdered = newIsOrdered;
     }
 
     List<String> getReturnedNames() {

@@ -152,7 +152,9 @@ final class WriteAnalyzer {
                     .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
                     .toList();
             logic.analyzeInsertedRows(rows);
-            return new QueryAnalyzer(context).createRows(rows).toInput();
+            QueryTree.Input input = new QueryAnalyzer(context).createRows(rows).toInput();
+            logic.setOrdered(rows.size() > 1 && !insert.returning().isEmpty());
+            return new QueryTree.Input(new QueryTree.ValuesList(rows, logic.getLogic().isOrdered()), input.values());
         }
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
         List<Integer> valueIndexes =

@@ -164,7 +164,7 @@ public final class BoundTrees {
                         select.distinctOn());
             case QueryTree.ValuesList values ->
                 new QueryTree.ValuesList(
-                        values.rows().stream().map(this::mapList).toList());
+                        values.rows().stream().map(this::mapList).toList(), values.isOrdered());
             case QueryTree.SetOperation operation ->
                 new QueryTree.SetOperation(
                         operation.operator(),

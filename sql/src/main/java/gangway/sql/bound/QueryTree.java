@@ -59,8 +59,12 @@ public sealed interface QueryTree {
     /** Sorts by the element of {@link Select#targets} at {@code targetIndex}. */
     record SortKey(int targetIndex, boolean isDescending, boolean isNullsFirst) {}
 
-    /** {@code VALUES}. The rows have equal types. */
-    record ValuesList(List<List<Expression>> rows) implements QueryTree {}
+    /** {@code VALUES}. The rows have equal types. Those with subqueries keep their order only if {@code isOrdered}. */
+    record ValuesList(List<List<Expression>> rows, boolean isOrdered) implements QueryTree {
+        public ValuesList(List<List<Expression>> rows) {
+            this(rows, false);
+        }
+    }
 
     /** A query, and the values that its consumer computes from its {@link BoundExpression.ResultColumn}s. */
     record Input(QueryTree query, List<Expression> values) {}

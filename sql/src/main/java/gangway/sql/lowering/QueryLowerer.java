@@ -1,5 +1,8 @@
 package gangway.sql.lowering;
 
+import gangway.sql.algebra.OrderKey;
+import gangway.columnar.DataType;
+import java.util.stream.IntStream;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
@@ -139,6 +142,17 @@ final class QueryLowerer {
             builder.attachSubqueries(QueryNodes.getColumnIds(row));
             inputs.add(builder.getNode());
         }
-        return new LoweredQuery(new Union(inputs, columns, rows), List.copyOf(columns), List.of());
+        if (!values.isOrdered()) {
+            return new LoweredQuery(new Union(inputs, columns, rows), List.copyOf(columns), List.of());
+        }
+        List<List<Expression>> numberedRows = IntStream.range(0, rows.size())
+                .mapToObj(index -> QueryNodes.concatenate(
+                        rows.get(index), List.<Expression>of(new Constant((long) index, DataType.BIGINT))))
+                .toList();
+        List<ColumnReference> numberedColumns = context.allocator.createColumns(numberedRows.getFirst());
+        return applyOrder(new LoweredQuery(
+                new Union(inputs, numberedColumns, numberedRows),
+                List.copyOf(numberedColumns.subList(0, columns.size())),
+                List.of(new OrderKey(numberedColumns.getLast(), false, false))));
     }
 }

@@ -54,6 +54,8 @@ public sealed interface SessionStatement extends Statement {
 
     record DiscardAll() implements SessionStatement {}
 
+    record DiscardSequences() implements SessionStatement {}
+
     record DiscardTemporary() implements SessionStatement {}
 
     /** Resets state that no session can have. Connection pools send such statements. */

@@ -66,7 +66,7 @@ final class SessionStatementParser {
                 switch (tokens.expectAny("all", "temp", "temporary", "plans", "sequences")) {
                     case "all" -> new DiscardAll();
                     case "plans" -> new SessionStatement.NoOperation("DISCARD PLANS");
-                    case "sequences" -> new SessionStatement.NoOperation("DISCARD SEQUENCES");
+                    case "sequences" -> new SessionStatement.DiscardSequences();
                     default -> new SessionStatement.DiscardTemporary();
                 };
             case "unlisten" -> {

@@ -1,5 +1,7 @@
 package gangway.sql.syntax;
 
+import java.util.function.UnaryOperator;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -61,6 +63,24 @@ public final class SqlEditor {
     public void replaceString(int position, String value) {
         int index = getTokenIndex(position);
         replaceTokens(index, index, "'" + value.replace("'", "''") + "'");
+    }
+
+    /** Maps each string literal that is the first argument of a sequence function, and removes its cast to {@code regclass}. */
+    public void replaceSequenceNames(UnaryOperator<String> mapping) {
+        for (int index = 2; index < tokens.size(); index++) {
+            int lastIndex =
+                    getSyntax(index + 1).equals("::") && getSyntax(index + 2).equals("regclass") ? index + 2 : index;
+            if (tokens.get(index).kind() == Token.Kind.STRING
+                    && getSyntax(index - 1).equals("(")
+                    && Set.of("nextval", "currval", "setval")
+                            .contains(tokens.get(index - 2).value())
+                    && Set.of(")", ",").contains(getSyntax(lastIndex + 1))) {
+                replaceTokens(
+                        index,
+                        lastIndex,
+                        "'" + mapping.apply(tokens.get(index).value()).replace("'", "''") + "'");
+            }
+        }
     }
 
     /** Replaces a table's name by a {@code FROM} item, also in the forms that allow only a name. */

@@ -107,13 +107,17 @@ final class TableElementParser {
     }
 
     private boolean isAtSerialDefault() {
-        return tokens.isAt("default", "nextval", "(") && tokens.peek(4).matches("::");
+        return tokens.isAt("default", "nextval", "(")
+                && tokens.peek(4).matches("::")
+                && tokens.peek(5).matches("regclass")
+                && tokens.peek(7).kind() != Token.Kind.OPERATOR
+                && !tokens.peek(7).matches("::");
     }
 
-    /** Parses {@code DEFAULT nextval('name'::regclass)}, which is how the catalogs and pg_dump show a {@code serial} column. */
+    /** Parses {@code DEFAULT nextval('name'::regclass)}, which is how the catalogs and pg_dump show a {@code serial} column. The name is kept as written. */
     private SchemaStatement.SequenceSpecification parseSerialDefault() {
         tokens.expect("default", "nextval", "(");
-        String name = SqlParser.parseQualifiedName(tokens.parseString()).getName();
+        String name = tokens.parseString();
         tokens.expect("::", "regclass", ")");
         return new SchemaStatement.SequenceSpecification(ColumnSequence.Kind.SERIAL, name, null, 1);
     }
