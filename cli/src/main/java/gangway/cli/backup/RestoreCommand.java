@@ -1,5 +1,6 @@
 package gangway.cli.backup;
 
+import gangway.cli.client.CommitResolver;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Iterables;
@@ -125,7 +126,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IOException("nothing was restored from %s: the table is damaged".formatted(source));
         }
         restoreRows(repository.store(), table, shards, name);
-        connection.commit();
+        new CommitResolver(server).commitTransaction(connection);
         System.out.printf("Restored table %s from version %s%n", name, version);
     }
 
@@ -190,7 +191,7 @@ public final class RestoreCommand implements Callable<Integer> {
             client.executeSql("DROP %s %s CASCADE"
                     .formatted(isView ? "MATERIALIZED VIEW" : "TABLE", Identifiers.quoteName(name)));
         }
-        client.connection().commit();
+        new CommitResolver(server).commitTransaction(client.connection());
         List<QualifiedName> omittedHistoryNames = skipsQueryHistory ? List.of() : history.mergeTables(recordsHistory);
         List<String> omissions = new ArrayList<>();
         if (!damagedNames.isEmpty()) {

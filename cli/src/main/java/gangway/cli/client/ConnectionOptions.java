@@ -1,5 +1,6 @@
 package gangway.cli.client;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,6 +37,16 @@ public final class ConnectionOptions {
 
     /** Runs {@code task} on a new connection and closes it, which rolls back an unfinished transaction. */
     public void runConnected(ConnectionTask task) throws IOException {
+        try (Connection connection = openConnection(Duration.ZERO)) {
+            task.run(connection);
+        } catch (SQLException exception) {
+            throw new IOException(
+                    "%s (SQLSTATE %s)".formatted(exception.getMessage(), exception.getSQLState()), exception);
+        }
+    }
+
+    /** Unless it is zero, {@code timeout} limits the wait for each reply of the server. */
+    Connection openConnection(Duration timeout) throws IOException, SQLException {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
             throw new IOException("--url must have the form postgresql://USER@HOST:PORT/gangway");
@@ -45,13 +56,9 @@ public final class ConnectionOptions {
         if (parts.group(2) != null) {
             properties.setProperty("password", decodePercents(parts.group(2)));
         }
-        try (Connection connection = DriverManager.getConnection(
-                applyRootCertificate("jdbc:postgresql://" + parts.group(3), properties), properties)) {
-            task.run(connection);
-        } catch (SQLException exception) {
-            throw new IOException(
-                    "%s (SQLSTATE %s)".formatted(exception.getMessage(), exception.getSQLState()), exception);
-        }
+        properties.setProperty("socketTimeout", Long.toString(timeout.toSeconds()));
+        return DriverManager.getConnection(
+                applyRootCertificate("jdbc:postgresql://" + parts.group(3), properties), properties);
     }
 
     /** Returns the driver properties for libpq's environment variables, which the JDBC driver does not read. */

@@ -42,7 +42,7 @@ final class FileLoader {
         this.tableName = tableName;
     }
 
-    /** Returns the row count. After an exception the caller must close the connection, which rolls back. */
+    /** Returns the row count. The caller commits or, after an exception, closes the connection. */
     long loadFiles(LoadContext context) throws IOException, SQLException {
         context.options.requireUnambiguousTimeZone();
         setTimeZone(context.options.timeZone());
@@ -71,7 +71,6 @@ final class FileLoader {
         for (FileGroup group : groups) {
             rowCount += group.copyFiles(connection, tableName);
         }
-        connection.commit();
         return rowCount;
     }
 

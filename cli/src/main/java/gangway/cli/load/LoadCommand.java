@@ -1,5 +1,6 @@
 package gangway.cli.load;
 
+import gangway.cli.client.CommitResolver;
 import gangway.cli.client.ConnectionOptions;
 import gangway.formats.file.LoadContext;
 import gangway.formats.file.LoadException;
@@ -44,7 +45,9 @@ public final class LoadCommand implements Callable<Integer> {
                     throw new LoadException("directory " + path + " has no data files");
                 }
             }
-            System.out.printf("Loaded %,d rows into %s%n", loader.loadFiles(context), tableName);
+            long rowCount = loader.loadFiles(context);
+            new CommitResolver(server).commitTransaction(connection);
+            System.out.printf("Loaded %,d rows into %s%n", rowCount, tableName);
         });
         return 0;
     }
