@@ -31,6 +31,6 @@ final class RequestConverter {
                         new RequestRecord(ticket.team(), List.of(key), List.of()), clusterTimeMillis, ticket));
             }
         }
-        return new RequestRegistry.Snapshot(commits, submissions, List.of());
+        return new RequestRegistry.Snapshot(commits, submissions, List.of(), null);
     }
 }

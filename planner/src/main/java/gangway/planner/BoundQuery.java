@@ -145,7 +145,8 @@ public final class BoundQuery {
         if (schedule == null) {
             BoundPlan fallback = statement.bindPlan(bindings, target.layout(), /* assumesColocation= */ false);
             schedule = requireNonNull(
-                    schedulePlan(extension.apply(omitWrite(fallback)), target), "a plan without co-location has no schedule");
+                    schedulePlan(extension.apply(omitWrite(fallback)), target),
+                    "a plan without co-location has no schedule");
         }
         schedules.put(schedule.plan().getRootStage(), schedule);
         return schedule.plan();

@@ -1,7 +1,7 @@
 package gangway.planner;
 
-import gangway.expression.Expressions;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.PastTable;

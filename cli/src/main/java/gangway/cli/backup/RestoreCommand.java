@@ -1,10 +1,10 @@
 package gangway.cli.backup;
 
-import gangway.cli.client.CommitResolver;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.cli.client.CommitResolver;
 import gangway.cli.client.ConnectionOptions;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;

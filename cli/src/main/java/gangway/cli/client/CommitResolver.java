@@ -33,7 +33,8 @@ public record CommitResolver(ConnectionOptions server) {
     }
 
     private void resolveOutcome(String probeSql, SQLException commitFailure) throws IOException {
-        System.err.printf("The commit got no answer (%s). Checking whether it took effect.%n", commitFailure.getMessage());
+        System.err.printf(
+                "The commit got no answer (%s). Checking whether it took effect.%n", commitFailure.getMessage());
         long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
         while (true) {
             try (Connection connection = server.openConnection(ATTEMPT_TIMEOUT)) {

@@ -15,7 +15,8 @@ class HttpUserDefaultsTest extends ClientTestBase {
                 "SET ROLE finance; CREATE TABLE ledger.events (day date, author text); RESET ROLE",
                 "ALTER USER ana SET search_path = ledger",
                 "ALTER USER ana SET TimeZone = 'Asia/Tokyo'");
-        String insert = "{\"sql\": \"INSERT INTO events VALUES ('2027-01-01 20:00Z'::timestamptz::date, current_user)\"}";
+        String insert =
+                "{\"sql\": \"INSERT INTO events VALUES ('2027-01-01 20:00Z'::timestamptz::date, current_user)\"}";
 
         HttpResponse<String> response = cluster.sendHttp(1, "ana", "POST", "/v1/queries", insert);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.base.Splitter;
+import gangway.control.ticket.RequestRecord.StatementRun;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -88,6 +89,19 @@ class RequestIdTest extends ClientTestBase {
         }
 
         client.assertRows("SELECT count(*) FROM report", expectedCount);
+    }
+
+    @Test
+    void largeCommitsWithVaryingTagsTakeLittleMemory() throws Exception {
+        String script = "INSERT INTO report VALUES (1); INSERT INTO report VALUES (2), (3);".repeat(1000);
+        long earlierBytes = cluster.countLiveBytes("manager-0", StatementRun.class.getName());
+        List<Integer> counts = runScript(client, setId + "; BEGIN; " + script + "COMMIT");
+
+        assertThat(cluster.countLiveBytes("manager-0", StatementRun.class.getName()) - earlierBytes)
+                .isLessThan(2000);
+        assertThat(runScript(otherClient, setId + "; BEGIN; " + script + "COMMIT"))
+                .isEqualTo(counts);
+        client.assertRows("SELECT count(*) FROM report", "3001");
     }
 
     @Test

@@ -91,7 +91,8 @@ class SequenceTest extends ClientTestBase {
         }
 
         // On a slow machine, the call may precede the pause, or may not be sent. Only then is the answer definite.
-        String nextValue = otherClient.queryRows("SELECT nextval('notes_id_seq')").getFirst();
+        String nextValue =
+                otherClient.queryRows("SELECT nextval('notes_id_seq')").getFirst();
         client.execute("RESET statement_timeout");
         String laterValue = client.queryRows("SELECT nextval('notes_id_seq')").getFirst();
         if (!state.equals("08007")) {

@@ -72,8 +72,7 @@ class LostCommitTest {
         assertThat(result.exitStatus()).isOne();
         assertThat(result.output()).contains("the outcome of the commit is unknown");
         String probeSql = result.output().substring(result.output().indexOf("SET gangway.request_id"));
-        assertThatThrownBy(() -> cluster.executeSql(probeSql))
-                .hasMessageContaining("has already committed");
+        assertThatThrownBy(() -> cluster.executeSql(probeSql)).hasMessageContaining("has already committed");
     }
 
     @Test

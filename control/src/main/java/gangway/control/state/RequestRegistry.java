@@ -3,6 +3,7 @@ package gangway.control.state;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import gangway.columnar.SinceVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.StateSizes;
@@ -41,6 +42,9 @@ public final class RequestRegistry {
     /** A team at this limit can't commit with a request id, because forgetting an id would let a retry write twice. */
     static final long MAX_COMMITTED_BYTES_PER_TEAM = 32L << 20;
 
+    /** That limit from cluster version 2 on, where {@link StateMemory} bounds the sum of all teams. */
+    static final long MAX_COMMITTED_BYTES_PER_TEAM_SINCE_VERSION_2 = 128L << 20;
+
     static final int JOINABLE_TICKET_COUNT_PER_TEAM = 20_000;
     static final int FINISHED_TICKET_COUNT_PER_TEAM = 1_000;
 
@@ -50,8 +54,12 @@ public final class RequestRegistry {
     private static final String NO_TEAM = "";
 
     /** The replicated fields. Each team's elements are in order of age. */
-    public record Snapshot(List<Commit> commits, List<Submission> submissions, List<Ticket> finishedTickets) {
-        public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+    public record Snapshot(
+            List<Commit> commits,
+            List<Submission> submissions,
+            List<Ticket> finishedTickets,
+            @SinceVersion(2) PackedRequests.@Nullable Snapshot packedRequests) {
+        public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), null);
     }
 
     /**
@@ -78,6 +86,7 @@ public final class RequestRegistry {
     private final ApplyContext context;
     private final TicketHistory history;
     private final Map<String, TeamRequests> requestsByTeam = new TreeMap<>();
+    private final PackedRequests packedRequests;
     private final Map<RequestKey, Commit> commitsByKey = new HashMap<>();
     private final Map<Long, Ticket> committedTicketsById = new HashMap<>();
     private final Map<RequestKey, Submission> finishedSubmissionsByKey = new HashMap<>();
@@ -91,6 +100,7 @@ public final class RequestRegistry {
     RequestRegistry(ApplyContext context, TicketHistory history, Snapshot snapshot) {
         this.context = context;
         this.history = history;
+        packedRequests = new PackedRequests(snapshot.packedRequests());
         snapshot.commits().forEach(this::addCommit);
         snapshot.submissions().forEach(this::addFinishedSubmission);
         snapshot.finishedTickets().forEach(this::retainTicket);
@@ -203,28 +213,36 @@ public final class RequestRegistry {
     @Nullable
     RequestRecord findCommittedRequest(RequestKey key) {
         Commit commit = commitsByKey.get(key);
-        return commit == null ? null : commit.request();
+        return commit == null ? packedRequests.findRequest(key) : commit.request();
     }
 
     /** Throws if one of the ids has been committed, or if the team can't store another record. */
     void checkCommit(RequestRecord request) {
         for (RequestKey key : request.keys()) {
-            if (commitsByKey.containsKey(key)) {
+            if (commitsByKey.containsKey(key) || packedRequests.hasKey(key)) {
                 throw new SqlException(key.createAlreadyCommittedError());
             }
         }
-        if (getCommittedBytes(request.team()) + estimateBytes(request, null) > MAX_COMMITTED_BYTES_PER_TEAM) {
+        long addedBytes =
+                request.summary() == null ? estimateBytes(request, null) : PackedRequests.estimateBytes(request);
+        long limitBytes = context.clusterVersion >= 2
+                ? MAX_COMMITTED_BYTES_PER_TEAM_SINCE_VERSION_2
+                : MAX_COMMITTED_BYTES_PER_TEAM;
+        if (getCommittedBytes(request.team()) + addedBytes > limitBytes) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "the request ids that team \"%s\" has committed in the last %s hours exceed its %s MiB"
-                            .formatted(
-                                    request.team(), RETENTION_MILLIS / 3_600_000, MAX_COMMITTED_BYTES_PER_TEAM >> 20),
+                            .formatted(request.team(), RETENTION_MILLIS / 3_600_000, limitBytes >> 20),
                     "Retry later, or combine writes into fewer transactions.");
         }
     }
 
     /** Records a transaction that has passed {@link #checkCommit}, after its tickets have finished. */
     void recordCommit(RequestRecord request) {
+        if (request.summary() != null) {
+            packedRequests.addRequest(request, context.clusterTimeMillis);
+            return;
+        }
         Submission submission = finishedSubmissionsByKey.get(request.keys().getFirst());
         Ticket ticket =
                 submission != null && submission.isDetached() ? findFinishedTicket(submission.ticketId()) : null;
@@ -233,6 +251,7 @@ public final class RequestRegistry {
 
     /** Forgets the commits that are older than {@link #RETENTION_MILLIS}. */
     void expireCommits() {
+        packedRequests.expireRequests(context.clusterTimeMillis - RETENTION_MILLIS);
         for (TeamRequests team : requestsByTeam.values()) {
             while (!team.commits.isEmpty()
                     && team.commits.element().clusterTimeMillis() + RETENTION_MILLIS < context.clusterTimeMillis) {
@@ -248,6 +267,7 @@ public final class RequestRegistry {
      * user may still repeat one. The user that exists without {@code CREATE USER} has ended with the team of its name.
      */
     void detachTeam(String name) {
+        packedRequests.detachTeam(name, NO_TEAM);
         TeamRequests team = requestsByTeam.remove(name);
         if (team == null) {
             return;
@@ -267,7 +287,8 @@ public final class RequestRegistry {
                                 request.parameterOidsByStatement(),
                                 request.parameterKindDigest(),
                                 request.temporaryNames(),
-                                request.removedTemporaryNames()),
+                                request.removedTemporaryNames(),
+                                null),
                         commit.clusterTimeMillis(),
                         commit.ticket() == null ? null : commit.ticket().toPrivileged()));
             }
@@ -279,15 +300,16 @@ public final class RequestRegistry {
      * addition per team. {@link #checkCommit} bounds it.
      */
     long getCommittedBytes() {
-        return requestsByTeam.values().stream()
-                .mapToLong(team -> team.committedBytes)
-                .sum();
+        return packedRequests.getByteCount()
+                + requestsByTeam.values().stream()
+                        .mapToLong(team -> team.committedBytes)
+                        .sum();
     }
 
     /** Returns the part of {@link #getCommittedBytes()} that {@code teamName} holds. */
     long getCommittedBytes(String teamName) {
         TeamRequests team = requestsByTeam.get(teamName);
-        return team == null ? 0 : team.committedBytes;
+        return packedRequests.getByteCount(teamName) + (team == null ? 0 : team.committedBytes);
     }
 
     /** Returns the finished tickets of which this registry has a copy. */
@@ -333,7 +355,8 @@ public final class RequestRegistry {
     }
 
     Snapshot createSnapshot() {
-        Snapshot snapshot = new Snapshot(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Snapshot snapshot =
+                new Snapshot(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), packedRequests.createSnapshot());
         for (TeamRequests team : requestsByTeam.values()) {
             snapshot.commits().addAll(team.commits);
             snapshot.submissions().addAll(team.submissions);

@@ -1,7 +1,9 @@
 package gangway.control.ticket;
 
+import gangway.columnar.SinceVersion;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The request ids of a transaction, and what is needed to recognize and answer its repeat.
@@ -11,6 +13,8 @@ import java.util.Map;
  * @param parameterKindDigest distinguishes parameters of different kinds with one representation; 0 if it is unknown
  * @param temporaryNames the names that the transaction gave to temporary relations, which a repeat does not create
  * @param removedTemporaryNames the names of the earlier temporary relations that it dropped or renamed
+ * @param summary if not null, replaces {@code statements} and {@code parameterKindDigest}, in a few bytes that only coordinators
+ *     decode. The managers then return the record with only the key that was asked for.
  */
 public record RequestRecord(
         String team,
@@ -19,9 +23,10 @@ public record RequestRecord(
         Map<Long, int[]> parameterOidsByStatement,
         long parameterKindDigest,
         List<String> temporaryNames,
-        List<String> removedTemporaryNames) {
+        List<String> removedTemporaryNames,
+        @SinceVersion(2) byte @Nullable [] summary) {
     public RequestRecord(String team, List<RequestKey> keys, List<StatementRun> statements) {
-        this(team, keys, statements, Map.of(), 0, List.of(), List.of());
+        this(team, keys, statements, Map.of(), 0, List.of(), List.of(), null);
     }
 
     /**

@@ -1,9 +1,9 @@
 package gangway.coordinator.ddl;
 
-import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -69,7 +69,9 @@ public final class RelationCreator {
             }
             TableDefinitions.checkColumns(columns);
             TableDefinition draft = addConstraints(
-                    new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()), sources, statement);
+                    new TableDefinition(allocateRelationId(), name, columns, new Distribution.Replicated()),
+                    sources,
+                    statement);
             addTable(
                     draft,
                     ConstraintDefinitions.deriveLayout(
@@ -78,7 +80,8 @@ public final class RelationCreator {
         return "CREATE TABLE";
     }
 
-    private TableDefinition addConstraints(TableDefinition draft, List<SchemaStatement.ColumnSource> sources, SchemaStatement.CreateTable statement) {
+    private TableDefinition addConstraints(
+            TableDefinition draft, List<SchemaStatement.ColumnSource> sources, SchemaStatement.CreateTable statement) {
         ConstraintDefinitions definitions = new ConstraintDefinitions(session, getSessionValues());
         TableDefinition table = draft;
         for (SchemaStatement.ColumnSource source : sources) {

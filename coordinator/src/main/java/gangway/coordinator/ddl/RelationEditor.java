@@ -1,6 +1,5 @@
 package gangway.coordinator.ddl;
 
-import gangway.coordinator.pgcatalog.SequenceRows;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
@@ -9,6 +8,7 @@ import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.pgcatalog.SequenceRows;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;

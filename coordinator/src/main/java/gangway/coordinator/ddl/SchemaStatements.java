@@ -1,11 +1,11 @@
 package gangway.coordinator.ddl;
 
-import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -19,7 +19,6 @@ import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
-import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
@@ -68,7 +67,7 @@ public final class SchemaStatements {
             case SchemaStatement.CreateSchema create -> createSchema(create);
             case SchemaStatement.CreateIndex create -> createIndex(create);
             case SchemaStatement.Drop drop ->
- SequenceDefaults.executeWithDependents(transaction, drop.isCascade(), () -> dropObjects(drop));
+                SequenceDefaults.executeWithDependents(transaction, drop.isCascade(), () -> dropObjects(drop));
             case SchemaStatement.Alter alter ->
                 SequenceDefaults.executeWithDependents(
                         transaction,
@@ -261,7 +260,8 @@ public final class SchemaStatements {
             if (statement.restartsSequences() && !table.sequences().isEmpty()) {
                 view.getAccess().requireOwner(table);
                 table.sequences()
-                        .forEach(sequence -> session.getSequences().restartSequence(table.id(), sequence, sequence.start()));
+                        .forEach(sequence ->
+                                session.getSequences().restartSequence(table.id(), sequence, sequence.start()));
             }
         }
         return "TRUNCATE TABLE";

@@ -80,7 +80,8 @@ final class SequenceDefaults {
     @SuppressWarnings("ReferenceEquality") // An equal change may occur twice.
     static String executeWithDependents(Transaction transaction, boolean isCascade, Supplier<String> statement) {
         Catalog before = transaction.getCatalog();
-        CatalogChange earlierChange = Iterables.getLast(transaction.captureView().changes(), null);
+        CatalogChange earlierChange =
+                Iterables.getLast(transaction.captureView().changes(), null);
         String tag = statement.get();
         List<Long> relationIds = new ArrayList<>();
         for (CatalogChange change : transaction.captureView().changes().reversed()) {

@@ -1,12 +1,12 @@
 package gangway.coordinator.ddl;
 
-import gangway.coordinator.pgcatalog.SequenceNames;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ShardCountPolicy;
+import gangway.coordinator.pgcatalog.SequenceNames;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SettingValue;
 import gangway.expression.SessionValues;

@@ -1,7 +1,5 @@
 package gangway.coordinator.http;
 
-import gangway.control.catalog.User;
-import java.util.Map;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
@@ -13,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.User;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.monitoring.ClusterMonitor;
 import gangway.coordinator.monitoring.ClusterOverview;
@@ -28,6 +27,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

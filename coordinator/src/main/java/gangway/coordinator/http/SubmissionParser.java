@@ -1,6 +1,5 @@
 package gangway.coordinator.http;
 
-import gangway.coordinator.state.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.SettingValue;
+import gangway.coordinator.state.Settings;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -58,7 +58,8 @@ final class TicketResource {
     void submitQuery(Exchange exchange, Identity identity, Map<String, String> userDefaults) throws IOException {
         QueryRequest request = queries.getAuditReporter()
                 .describeRequest(
-                        callWithTransferPermit(identity, () -> SubmissionParser.parseSubmission(exchange, identity, userDefaults)),
+                        callWithTransferPermit(
+                                identity, () -> SubmissionParser.parseSubmission(exchange, identity, userDefaults)),
                         exchange.getClientAddress());
         Ticket ticket;
         try {

@@ -1,13 +1,12 @@
 package gangway.coordinator.pgcatalog;
 
-import gangway.coordinator.security.AccessControl;
-import gangway.control.catalog.Privilege;
-import java.util.regex.Pattern;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Table;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.ColumnSequence;
@@ -17,6 +16,7 @@ import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SqlParser;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,8 @@ public final class SequenceRows {
         return (arguments.isString(0)
                         ? findSequence(view, SqlParser.parseQualifiedName(arguments.getString(0)))
                         : findSequence(view.getCatalog(), arguments.getInt(0)))
-                .orElseThrow(() -> createMissingError(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0)));
+                .orElseThrow(
+                        () -> createMissingError(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0)));
     }
 
     public static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {

@@ -1,8 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.execution.ReadSet;
-import gangway.coordinator.execution.StatementPlanner;
-import gangway.columnar.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -12,9 +9,12 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.ReadSet;
+import gangway.coordinator.execution.StatementPlanner;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.engine.vector.BatchSizes;
@@ -53,7 +53,8 @@ record ChangeRunner(SessionState session, TicketClient tickets) {
                         null),
                 null,
                 view -> {
-                    if (!query.isCurrent(new PastResolver(session, view, invocation.context(), invocation.parameters()))) {
+                    if (!query.isCurrent(
+                            new PastResolver(session, view, invocation.context(), invocation.parameters()))) {
                         throw new SqlException(
                                 SqlState.SERIALIZATION_FAILURE,
                                 "a relation of the statement has changed while it was queued");

@@ -48,7 +48,8 @@ public final class CopyStatements {
         return new StatementResult.CopyIn(
                 columns.size(),
                 options.isBinary(),
-                new CopyInput(table, columns, options, queries.createContext(view, table), buffer, session::sendNotice));
+                new CopyInput(
+                        table, columns, options, queries.createContext(view, table), buffer, session::sendNotice));
     }
 
     private TableDefinition requireTarget(ObjectName name) {

@@ -115,6 +115,7 @@ public final class ExplainStatement {
         }
         if (target != null) {
             requestIds.recordStatement(
+                    "EXPLAIN",
                     requestIds.hashStatement("EXPLAIN " + invocation.query().sql(), invocation.parameters()),
                     "EXPLAIN");
         }

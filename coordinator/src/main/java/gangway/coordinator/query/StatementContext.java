@@ -1,6 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.plan.catalog.TableDefinition;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.activity.SessionRequest;
 import gangway.coordinator.backup.BackupFunctions;
@@ -11,6 +10,7 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
 import gangway.expression.SessionValues;
+import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +25,11 @@ final class StatementContext implements EvaluationContext {
     private final SequenceFunctions sequenceFunctions;
     private @Nullable CatalogFunctions catalogFunctions;
 
-    StatementContext(SessionState session, SessionDirectory directory, CatalogView view, @Nullable TableDefinition writtenTable) {
+    StatementContext(
+            SessionState session,
+            SessionDirectory directory,
+            CatalogView view,
+            @Nullable TableDefinition writtenTable) {
         sequenceFunctions = new SequenceFunctions(session, view, writtenTable);
         this.session = session;
         this.directory = directory;

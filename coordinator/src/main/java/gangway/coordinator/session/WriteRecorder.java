@@ -1,12 +1,12 @@
 package gangway.coordinator.session;
 
 import gangway.columnar.SqlException;
-import gangway.coordinator.state.SessionSequences;
 import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.query.CopyStatements;
 import gangway.coordinator.query.CopyTarget;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.RequestIds;
+import gangway.coordinator.state.SessionSequences;
 import gangway.sql.syntax.AdministrationStatement;
 import gangway.sql.syntax.DataStatement;
 import gangway.sql.syntax.Query;
@@ -79,7 +79,7 @@ final class WriteRecorder {
                             copy.columnNames().size(),
                             CopyStatements.isBinary(copy),
                             new RecordedCopy(statementHash, null))
-                    : new StatementResult.Command(requestIds.skipStatement(statementHash, ""));
+                    : new StatementResult.Command(requestIds.skipStatement(statement.sql(), statementHash, ""));
         }
         StatementResult result = outcome.get();
         if (result instanceof StatementResult.CopyIn copy) {
@@ -87,7 +87,7 @@ final class WriteRecorder {
                     copy.columnCount(), copy.isBinary(), new RecordedCopy(statementHash, copy.target()));
         }
         requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
-        requestIds.recordStatement(statementHash, result.getWriteTag());
+        requestIds.recordStatement(statement.sql(), statementHash, result.getWriteTag());
         return result;
     }
 
@@ -104,7 +104,8 @@ final class WriteRecorder {
             if (sequences.getSetCount() != setCount) {
                 requestIds.invalidateChecks();
                 var _ = isRepeat();
-                requestIds.recordStatement(requestIds.hashStatement(statement.sql(), parameters), "SELECT");
+                requestIds.recordStatement(
+                        statement.sql(), requestIds.hashStatement(statement.sql(), parameters), "SELECT 1");
             }
         } catch (SqlException exception) {
             result.close();
@@ -134,6 +135,7 @@ final class WriteRecorder {
                 requestIds.recordParameterTypes(statement.sql(), statement.declaredTypes(), statement.parameterTypes());
             }
             requestIds.recordStatement(
+                    statement.sql(),
                     requestIds.hashStatement(statement.sql(), parameters),
                     results.get(index).getWriteTag());
             previous = statement;
@@ -171,10 +173,11 @@ final class WriteRecorder {
                     statementHash, (highChecksum.getValue() << Integer.SIZE) | lowChecksum.getValue());
             Optional<Long> rowCount = callTarget(CopyTarget::finishInput);
             if (rowCount.isEmpty()) {
-                return Long.parseLong(
-                        requestIds.skipStatement(hash, COPY_TAG_PREFIX).substring(COPY_TAG_PREFIX.length()));
+                return Long.parseLong(requestIds
+                        .skipStatement(COPY_TAG_PREFIX, hash, COPY_TAG_PREFIX)
+                        .substring(COPY_TAG_PREFIX.length()));
             }
-            requestIds.recordStatement(hash, COPY_TAG_PREFIX + rowCount.get());
+            requestIds.recordStatement(COPY_TAG_PREFIX, hash, COPY_TAG_PREFIX + rowCount.get());
             return rowCount.get();
         }
 

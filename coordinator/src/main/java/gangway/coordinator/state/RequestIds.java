@@ -1,12 +1,13 @@
 package gangway.coordinator.state;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -20,6 +21,7 @@ import gangway.control.ticket.StatementDigest;
 import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,7 +62,7 @@ public final class RequestIds {
     /** An id that was set outside a transaction block, and that no transaction has used yet; empty if there is none. */
     private String pendingId;
 
-    private @Nullable RequestRecord original;
+    private StatementLog.@Nullable Original original;
     private @Nullable String checkedSearchPath;
     private boolean hasReusedSnapshot;
     private boolean hasSkippedAnalyze;
@@ -110,7 +112,8 @@ public final class RequestIds {
         attachPendingId();
         for (String id : transactionIds) {
             if (original == null && checkedIds.add(id)) {
-                original = fetchRecord(id);
+                RequestRecord request = fetchRecord(id);
+                original = request == null ? null : StatementLog.Original.fromRequest(request);
             }
         }
         return original != null;
@@ -119,7 +122,8 @@ public final class RequestIds {
     /** Like {@link #isRepeat}, for the middle of a statement, where the transaction can't become a repeat. */
     boolean hasCommittedId() {
         attachPendingId();
-        return original != null || (!session.isDetached() && Iterables.any(transactionIds, id -> fetchRecord(id) != null));
+        return original != null
+                || (!session.isDetached() && Iterables.any(transactionIds, id -> fetchRecord(id) != null));
     }
 
     /**
@@ -232,7 +236,7 @@ public final class RequestIds {
     }
 
     private void checkSkippedTemporaryNames(Settings settings) {
-        RequestRecord recorded = requireNonNull(original);
+        RequestRecord recorded = requireNonNull(original).request();
         String searchPath = settings.getValue(Setting.SEARCH_PATH);
         if (searchPath.equals(checkedSearchPath)
                 || (recorded.temporaryNames().isEmpty()
@@ -275,6 +279,7 @@ public final class RequestIds {
     /** Returns the OIDs of the parameter types that {@code sql} had in a repeat's original, or none if they are unknown. */
     public int[] getOriginalParameterOids(String sql, List<DataType> declaredTypes) {
         return requireNonNull(original)
+                .request()
                 .parameterOidsByStatement()
                 .getOrDefault(hashDeclaration(sql, declaredTypes), new int[0]);
     }
@@ -285,10 +290,10 @@ public final class RequestIds {
     }
 
     /** Logs a statement that has run. Throws if the transaction is a repeat and differs from its original. */
-    public void recordStatement(long statementHash, String tag) {
-        log.addStatement(statementHash, tag);
+    public void recordStatement(String sql, long statementHash, String tag) {
+        log.addStatement(sql, statementHash, tag);
         statementCountsBySavepointId.merge(session.getTransaction().getSavepointId(), 1L, Long::sum);
-        if (original != null && !log.mayBePrefixOf(original.statements())) {
+        if (original != null && !log.mayBePrefixOf(original)) {
             throw createAlreadyCommittedError();
         }
     }
@@ -300,15 +305,15 @@ public final class RequestIds {
                 undoneCounts.values().stream().mapToLong(Long::longValue).sum();
         undoneCounts.clear();
         if (undoneCount > 0) {
-            log.addStatement(undoneCount, "ROLLBACK");
+            log.addStatement("ROLLBACK", undoneCount, "ROLLBACK");
         }
     }
 
     /** Returns the recorded tag of a repeat's next statement, which starts with {@code tagPrefix}, or else throws. */
-    public String skipStatement(long statementHash, String tagPrefix) {
-        String tag = requireNonNullElse(log.findNextTag(requireNonNull(original).statements()), "");
-        recordStatement(statementHash, tag);
-        if (!tag.startsWith(tagPrefix)) {
+    public String skipStatement(String sql, long statementHash, String tagPrefix) {
+        String tag = log.findNextTag(sql, requireNonNull(original));
+        recordStatement(sql, statementHash, requireNonNullElse(tag, ""));
+        if (tag == null || !tag.startsWith(tagPrefix)) {
             throw createAlreadyCommittedError();
         }
         return tag;
@@ -316,17 +321,38 @@ public final class RequestIds {
 
     /** Throws unless the repeat had all statements of its original, and only its ids. */
     public void requireCompleteRepeat() {
-        RequestRecord recorded = requireNonNull(original);
         // Changes without a statement come from a function, and can't be compared.
         if (!hasStatements()
                 || hasReturnedOwnValue
-                || (recorded.parameterKindDigest() != 0
-                        && recorded.parameterKindDigest() != log.getParameterKindDigest())
-                || !log.hasSameStatements(recorded.statements())
-                || !new HashSet<>(recorded.keys()).containsAll(listKeys())) {
+                || !log.hasSameStatements(requireNonNull(original))
+                || !hasOnlyIdsOf(original)) {
             throw createAlreadyCommittedError();
         }
         checkSkippedTemporaryNames(session.getSettings().withoutLocalValues());
+    }
+
+    private boolean hasOnlyIdsOf(StatementLog.Original recorded) {
+        StatementSummary summary = recorded.summary();
+        if (summary == null) {
+            return new HashSet<>(recorded.request().keys()).containsAll(listKeys());
+        }
+        if (transactionIds.size() == 1 || summary.idDigest() == hashIds()) {
+            return true;
+        }
+        return summary.idDigest() != 0
+                && Iterables.all(transactionIds, id -> {
+                    RequestRecord request = fetchRecord(id);
+                    return request != null
+                            && Arrays.equals(
+                                    request.summary(), recorded.request().summary());
+                });
+    }
+
+    /** Returns 0 for a single id. */
+    private long hashIds() {
+        return transactionIds.size() == 1
+                ? 0
+                : StatementDigest.hashStatement("", List.copyOf(transactionIds), "", List.of());
     }
 
     /** Makes {@link #isRepeat} ask again. */
@@ -337,16 +363,18 @@ public final class RequestIds {
     /** Returns what the commit must check and record, or null if the transaction has no id. */
     public @Nullable RequestRecord createRecord() {
         attachPendingId();
+        boolean hasSummary = ClusterVersion.isActive(2);
         return transactionIds.isEmpty()
                 ? null
                 : new RequestRecord(
                         session.getLatestIdentity().team(),
                         listKeys(),
-                        log.listRuns(),
+                        hasSummary ? List.of() : log.listRuns(),
                         new TreeMap<>(parameterOidsByStatement),
-                        log.getParameterKindDigest(),
+                        hasSummary ? 0 : log.getParameterKindDigest(),
                         session.getTransaction().listTemporaryNames(),
-                        session.getTransaction().listRemovedNames(session.getTemporarySchema()));
+                        session.getTransaction().listRemovedNames(session.getTemporarySchema()),
+                        hasSummary ? log.createSummary(hashIds()).encodeSummary() : null);
     }
 
     public void clearStatements() {
@@ -380,7 +408,8 @@ public final class RequestIds {
     }
 
     private SqlException createAlreadyCommittedError() {
-        RequestKey key = Iterables.find(listKeys(), requireNonNull(original).keys()::contains);
+        RequestKey key =
+                Iterables.find(listKeys(), requireNonNull(original).request().keys()::contains);
         return new SqlException(key.createAlreadyCommittedError());
     }
 

@@ -1,25 +1,25 @@
 package gangway.coordinator.state;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
-import gangway.control.catalog.Privilege;
+import com.google.common.math.LongMath;
 import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlError;
-import gangway.plan.catalog.TableDefinition;
-import com.google.common.math.LongMath;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Table;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.plan.catalog.ColumnSequence;
+import gangway.plan.catalog.TableDefinition;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -144,7 +144,8 @@ public final class SessionSequences {
                             createChange(new SequenceKey(table.getId(), sequence.id()), lastValue),
                             table.getId(),
                             Privilege.UPDATE,
-                            requestIds.createEffectRecord("setval %s %s %s".formatted(table.getId(), sequence.id(), lastValue)));
+                            requestIds.createEffectRecord(
+                                    "setval %s %s %s".formatted(table.getId(), sequence.id(), lastValue)));
         } catch (SqlException exception) {
             if (exception.getState() != SqlState.UNIQUE_VIOLATION) {
                 throw exception;
@@ -153,7 +154,8 @@ public final class SessionSequences {
             session.synchronizeCatalog();
             Table latest = getControlPlane().getCatalog().tables().getOrDefault(table.getId(), table);
             Long latestLastValue = latest.attributes().lastValuesBySequenceId().get(sequence.id());
-            if (latestLastValue != null && Long.compare(lastValue, latestLastValue) == Long.signum(sequence.increment())) {
+            if (latestLastValue != null
+                    && Long.compare(lastValue, latestLastValue) == Long.signum(sequence.increment())) {
                 skipValues(latest, sequence, lastValue);
             }
         }
@@ -192,7 +194,8 @@ public final class SessionSequences {
 
     /** Makes {@code nextValue} the next value, as part of the transaction. Each unfinished write of the table then conflicts. */
     public void restartSequence(long tableId, ColumnSequence sequence, long nextValue) {
-        TableDefinition table = session.getTransaction().getCatalog().getTable(tableId).definition();
+        TableDefinition table =
+                session.getTransaction().getCatalog().getTable(tableId).definition();
         session.getTransaction().addChange(new CatalogChange.AlterTable(table.applySequenceRestart()));
         session.getTransaction()
                 .addChange(createChange(new SequenceKey(tableId, sequence.id()), sequence.advanceValue(nextValue, -1)));
@@ -276,7 +279,8 @@ public final class SessionSequences {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, description + " is not yet defined in this session");
             throw new SqlException(
                     session.getRequestIds().isKnownRepeat()
-                            ? error.withDetail("The request id has already committed, so this transaction has skipped its writes.")
+                            ? error.withDetail(
+                                            "The request id has already committed, so this transaction has skipped its writes.")
                                     .withHint("Read the row by its other columns.")
                             : error);
         }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
+import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.RequestRecord.StatementRun;
 import gangway.control.ticket.StatementDigest;
 import java.util.ArrayList;
@@ -15,13 +17,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The digests and command tags of a transaction's writes and schema changes, in order. */
 final class StatementLog {
-    /** Beyond this many runs, statements with equal tags share one, so that a batch of inserts has a small record. */
+    /** Beyond this many runs, statements with equal tags share one, so that a batch of inserts has a small record. A summary needs only the last run. */
     private static final int SEPARATE_RUN_COUNT = 16;
+
+    /** The digest of the first statement is encoded in two bytes. */
+    private static final int FIRST_DIGEST_MASK = (1 << 14) - 1;
 
     private static final long EMPTY_KIND_DIGEST = 1;
 
+    /** A committed transaction. With a summary, {@code runs} has all its statements as one. */
+    record Original(RequestRecord request, @Nullable StatementSummary summary, List<StatementRun> runs) {
+        static Original fromRequest(RequestRecord request) {
+            if (request.summary() == null) {
+                return new Original(request, null, request.statements());
+            }
+            StatementSummary summary = StatementSummary.decodeSummary(request.summary());
+            return new Original(
+                    request,
+                    summary,
+                    List.of(new StatementRun("", summary.tags().countStatements(), summary.digest())));
+        }
+    }
+
     private final List<StatementRun> runs = new ArrayList<>();
 
+    private CommandTags tags = new CommandTags();
+    private int firstDigest;
     private long parameterKindDigest = EMPTY_KIND_DIGEST;
 
     /** The hash of a statement has only the boxed values, among which a date or a time equals an integer. */
@@ -35,15 +56,15 @@ final class StatementLog {
         }
     }
 
-    long getParameterKindDigest() {
-        return parameterKindDigest;
-    }
-
-    void addStatement(long statementHash, String tag) {
+    void addStatement(String sql, long statementHash, String tag) {
         long digest = StatementDigest.combineHashes(
                 runs.isEmpty() ? 0 : runs.getLast().digest(), statementHash);
         long endIndex = countStatements(runs) + 1;
-        if (runs.size() > SEPARATE_RUN_COUNT && runs.getLast().tag().equals(tag)) {
+        tags.addTag(sql, tag);
+        if (runs.isEmpty()) {
+            firstDigest = (int) digest & FIRST_DIGEST_MASK;
+        } else if (ClusterVersion.isActive(2)
+                || (runs.size() > SEPARATE_RUN_COUNT && runs.getLast().tag().equals(tag))) {
             runs.removeLast();
         }
         runs.add(new StatementRun(tag, endIndex, digest));
@@ -51,27 +72,48 @@ final class StatementLog {
 
     /** Returns the tag of the statement of {@code original} that follows those of this log, or null if there is none. */
     @Nullable
-    String findNextTag(List<StatementRun> original) {
-        StatementRun run = findRun(original, countStatements(runs) + 1);
+    String findNextTag(String sql, Original original) {
+        if (original.summary() != null) {
+            return tags.findNextTag(sql, original.summary().tags());
+        }
+        StatementRun run = findRun(original.request().statements(), countStatements(runs) + 1);
         return run == null ? null : run.tag();
     }
 
     /** Returns false if this log is known not to be a prefix of {@code original}. Inside a run, that is not known. */
-    boolean mayBePrefixOf(List<StatementRun> original) {
+    boolean mayBePrefixOf(Original original) {
         if (runs.isEmpty()) {
             return true;
         }
         StatementRun last = runs.getLast();
-        StatementRun run = findRun(original, last.endIndex());
+        StatementSummary summary = original.summary();
+        if (summary != null && summary.firstDigest() != firstDigest) {
+            return false;
+        }
+        StatementRun run = findRun(original.runs(), last.endIndex());
         return run != null && (run.endIndex() > last.endIndex() || run.digest() == last.digest());
     }
 
-    boolean hasSameStatements(List<StatementRun> original) {
-        return countStatements(runs) == countStatements(original) && mayBePrefixOf(original);
+    /** Returns whether {@code original} has the same statements, with parameters of the same kinds. */
+    boolean hasSameStatements(Original original) {
+        long recordedKindDigest = original.request().parameterKindDigest();
+        boolean hasSameKinds = original.summary() != null
+                ? original.summary().parameterKindDigest() == (int) parameterKindDigest
+                : recordedKindDigest == 0 || recordedKindDigest == parameterKindDigest;
+        return hasSameKinds && countStatements(runs) == countStatements(original.runs()) && mayBePrefixOf(original);
     }
 
     List<StatementRun> listRuns() {
         return List.copyOf(runs);
+    }
+
+    long getParameterKindDigest() {
+        return parameterKindDigest;
+    }
+
+    StatementSummary createSummary(long idDigest) {
+        return new StatementSummary(
+                runs.isEmpty() ? 0 : runs.getLast().digest(), firstDigest, (int) parameterKindDigest, idDigest, tags);
     }
 
     boolean isEmpty() {
@@ -80,6 +122,7 @@ final class StatementLog {
 
     void clear() {
         runs.clear();
+        tags = new CommandTags();
         parameterKindDigest = EMPTY_KIND_DIGEST;
     }
 

@@ -76,7 +76,15 @@ public record TableDefinition(
      */
     public TableDefinition applySequenceRestart() {
         return new TableDefinition(
-                id, name, columns, distribution, schemaVersion + 1, nextColumnId + 1, clusterKeys, constraints, sequences);
+                id,
+                name,
+                columns,
+                distribution,
+                schemaVersion + 1,
+                nextColumnId + 1,
+                clusterKeys,
+                constraints,
+                sequences);
     }
 
     /** Returns the next version, which has {@code newColumns} and {@code newClusterKeys}. */

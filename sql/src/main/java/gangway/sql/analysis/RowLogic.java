@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param returnedValues those of {@code RETURNING}, which read the columns of the table
  * @param isOrdered whether {@code RETURNING} must keep the order of several rows of {@code VALUES}
  */
-public record RowLogic(@Nullable RowChange change, List<Expression> inputValues, List<Expression> returnedValues, boolean isOrdered) {
+public record RowLogic(
+        @Nullable RowChange change, List<Expression> inputValues, List<Expression> returnedValues, boolean isOrdered) {
     /** Returns the rules for the writers of the statement's own plan, with {@code binder} applied to their expressions. */
     public WriteRules bindRules(UnaryOperator<Expression> binder) {
         return new WriteRules(
@@ -28,6 +29,7 @@ public record RowLogic(@Nullable RowChange change, List<Expression> inputValues,
         return new RowLogic(
                 change == null ? null : change.mapExpressions(mapper),
                 inputValues.stream().map(mapper).toList(),
-                returnedValues.stream().map(mapper).toList(), isOrdered);
+                returnedValues.stream().map(mapper).toList(),
+                isOrdered);
     }
 }

@@ -154,7 +154,8 @@ final class WriteAnalyzer {
             logic.analyzeInsertedRows(rows);
             QueryTree.Input input = new QueryAnalyzer(context).createRows(rows).toInput();
             logic.setOrdered(rows.size() > 1 && !insert.returning().isEmpty());
-            return new QueryTree.Input(new QueryTree.ValuesList(rows, logic.getLogic().isOrdered()), input.values());
+            return new QueryTree.Input(
+                    new QueryTree.ValuesList(rows, logic.getLogic().isOrdered()), input.values());
         }
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
         List<Integer> valueIndexes =

@@ -1,13 +1,12 @@
 package gangway.sql.lowering;
 
-import gangway.sql.algebra.OrderKey;
 import gangway.columnar.DataType;
-import java.util.stream.IntStream;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.function.FunctionRegistry;
 import gangway.sql.algebra.Definition;
+import gangway.sql.algebra.OrderKey;
 import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNode.Rows;
 import gangway.sql.algebra.QueryNode.Sort;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Lowers each kind of query, and applies its order and row limits. */

@@ -1,15 +1,15 @@
 package gangway.sql.syntax;
 
-import java.util.function.UnaryOperator;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Replaces tokens of a SQL text, and keeps its spacing and comments. */
