@@ -28,6 +28,7 @@ final class RecordingResolver implements RelationResolver {
 
     private final Map<QualifiedName, List<ViewDefinition>> functions = new HashMap<>();
     private final Map<Relation, Optional<ViewDefinition>> materializedQueries = new HashMap<>();
+    private final Map<List<String>, List<String>> searchPaths = new HashMap<>();
     private final Map<PastLookup, Optional<BoundPastTable>> pastTables = new LinkedHashMap<>();
     private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
 
@@ -44,6 +45,7 @@ final class RecordingResolver implements RelationResolver {
             Map<QualifiedName, Optional<Relation>> relations,
             Map<QualifiedName, List<ViewDefinition>> functions,
             Map<Relation, Optional<ViewDefinition>> materializedQueries,
+            Map<List<String>, List<String>> searchPaths,
             Set<Optional<ReadPoint>> defaultPoints,
             Map<PastLookup, Optional<BoundPastTable>> pastTables) {
         boolean areRepeatable(RelationResolver resolver) {
@@ -60,6 +62,8 @@ final class RecordingResolver implements RelationResolver {
                             || materializedQueries.equals(Maps.toMap(
                                     materializedQueries.keySet(),
                                     table -> Optional.ofNullable(resolver.findMaterializedQuery(table)))))
+                    && (searchPaths.isEmpty()
+                            || searchPaths.equals(Maps.toMap(searchPaths.keySet(), resolver::resolveSearchPath)))
                     && (defaultPoints.isEmpty()
                             || defaultPoints.contains(Optional.ofNullable(resolver.findDefaultPoint())))
                     && (pastTables.isEmpty() || arePastTablesRepeatable(resolver));
@@ -98,6 +102,7 @@ final class RecordingResolver implements RelationResolver {
                 Map.copyOf(relations),
                 Map.copyOf(functions),
                 Map.copyOf(materializedQueries),
+                Map.copyOf(searchPaths),
                 Set.copyOf(defaultPoints),
                 ImmutableMap.copyOf(pastTables));
     }
@@ -124,6 +129,11 @@ final class RecordingResolver implements RelationResolver {
         return materializedQueries
                 .computeIfAbsent(relation, _ -> Optional.ofNullable(delegate.findMaterializedQuery(relation)))
                 .orElse(null);
+    }
+
+    @Override
+    public List<String> resolveSearchPath(List<String> elements) {
+        return searchPaths.computeIfAbsent(elements, delegate::resolveSearchPath);
     }
 
     @Override

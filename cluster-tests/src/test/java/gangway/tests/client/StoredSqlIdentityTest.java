@@ -161,6 +161,40 @@ final class StoredSqlIdentityTest extends ClientTestBase {
     }
 
     @Test
+    void laterOverloadDoesNotOpenTheFilterOfAView() throws SQLException {
+        analyst.execute(
+                "CREATE FUNCTION shared.is_small(amount numeric) RETURNS boolean RETURN amount < 5",
+                "CREATE FUNCTION shared.is_visible(amount int) RETURNS boolean RETURN shared.is_small(amount)",
+                "CREATE VIEW shared.visible AS SELECT * FROM charges WHERE shared.is_visible(amount)",
+                "GRANT SELECT ON shared.visible TO sales");
+
+        seller.execute("CREATE FUNCTION shared.is_small(integer) RETURNS boolean RETURN true");
+
+        seller.assertRows("SELECT count(*) FROM shared.visible", "0");
+    }
+
+    @Test
+    void returnBodyReadsAsItsCallerAndRestrictsOnlyTablesThatItsCreatorMayRead() throws SQLException {
+        analyst.execute("CREATE FUNCTION shared.get_amount() RETURNS int RETURN (SELECT amount FROM charges)");
+        seller.assertError("42501", "SELECT shared.get_amount()");
+        seller.execute(
+                "CREATE FUNCTION shared.list_charges() RETURNS SETOF finance.charges RETURN (SELECT amount FROM finance.charges)");
+
+        analyst.assertRows("SELECT * FROM shared.list_charges()", "7");
+        analyst.assertError("2BP01", "DROP TABLE charges");
+        analyst.execute("DROP FUNCTION shared.get_amount", "DROP TABLE charges");
+    }
+
+    @Test
+    void pathOfAFunctionResolvesForEachCaller() throws SQLException {
+        client.execute(
+                "CREATE FUNCTION shared.get_schema() RETURNS text LANGUAGE sql SET search_path = \"$user\", hr, shared AS 'SELECT current_schema()'");
+
+        analyst.assertRows("SELECT shared.get_schema()", "finance");
+        client.assertRows("SELECT shared.get_schema()", "hr");
+    }
+
+    @Test
     void refreshResolvesAStringBodyInThePathOfItsCreation() throws SQLException {
         analyst.execute(
                 "CREATE FUNCTION get_amount() RETURNS int LANGUAGE sql AS 'SELECT amount FROM charges'",

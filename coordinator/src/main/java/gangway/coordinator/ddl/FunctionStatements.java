@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -16,6 +17,7 @@ import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
+import gangway.expression.Checkpoints;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
@@ -24,6 +26,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.FunctionBodyAnalyzer;
+import gangway.sql.analysis.StoredFunctions;
 import gangway.sql.analysis.TypeNames;
 import gangway.sql.syntax.AlterAction;
 import gangway.sql.syntax.ObjectName;
@@ -81,7 +84,8 @@ public final class FunctionStatements {
                 resultRelation == null ? statement.result() : FunctionHeader.Result.TABLE,
                 statement.isStrict(),
                 statement.hasStringBody() && statement.searchPath() == null,
-                statement.volatility());
+                statement.volatility(),
+                null);
         if (FunctionRegistry.acceptsCall(name.name(), header.getParameterTypes())) {
             throw new SqlException(
                     SqlState.DUPLICATE_FUNCTION,
@@ -92,20 +96,28 @@ public final class FunctionStatements {
         ViewDefinition old = ViewDefinition.isFunction(view.findRelation(signature))
                 ? (ViewDefinition) view.findRelation(signature)
                 : null;
-        ViewDefinition function = new ViewDefinition(
+        List<String> pathSetting =
+                statement.searchPath() == null ? null : removeTemporarySchemas(statement.searchPath());
+        if (old == null) {
+            new FunctionBinder(session).bindOldCallers(name.name());
+        }
+        ViewDefinition written = new ViewDefinition(
                 old == null ? creator.allocateRelationId() : old.id(),
                 signature,
                 resolveColumns(statement.columns(), resultRelation),
                 statement.querySql(),
-                (statement.searchPath() == null ? view.getExplicitSearchPath() : statement.searchPath())
-                        .stream()
-                                .filter(schema -> !schema.isEmpty() && !CatalogView.isTemporarySchema(schema))
-                                .toList(),
+                // As in PostgreSQL, the setting does not apply to the names of a RETURN body. Cluster version 1 can
+                // store only one path.
+                pathSetting != null && (statement.hasStringBody() || !ClusterVersion.isActive(2))
+                        ? pathSetting
+                        : removeTemporarySchemas(view.getExplicitSearchPath()),
                 List.of(),
                 List.of(),
                 List.of(),
                 null,
                 header);
+        ViewDefinition function = new FunctionBinder(session)
+                .bindFunction(written, !statement.hasStringBody(), pathSetting, resultRelation);
         if (old == null) {
             transaction.addChange(new CatalogChange.CreateView(
                     function, view.getAccess().identity().team()));
@@ -117,9 +129,18 @@ public final class FunctionStatements {
             transaction.addChange(new CatalogChange.AlterView(function));
         }
         if (view.checksFunctionBodies()) {
-            FunctionBodyAnalyzer.validateFunction(function, session.getCatalogView(), view.getSearchPath());
+            CatalogView newView = session.getCatalogView();
+            Checkpoints.runWithContext(
+                    queries.createContext(newView),
+                    () -> FunctionBodyAnalyzer.validateFunction(function, newView, view.getSearchPath()));
         }
         return "CREATE FUNCTION";
+    }
+
+    private static List<String> removeTemporarySchemas(List<String> path) {
+        return path.stream()
+                .filter(schema -> !schema.isEmpty() && !CatalogView.isTemporarySchema(schema))
+                .toList();
     }
 
     /** Returns the relation of {@code RETURNS SETOF relation}. */
@@ -140,10 +161,12 @@ public final class FunctionStatements {
             declared.forEach(column ->
                     columns.add(new ColumnDefinition(columns.size(), column.name(), resolveType(column), true)));
         } else {
-            relation.columns().stream()
-                    .filter(column -> !relation.isSystemColumn(column))
-                    .forEach(column -> columns.add(new ColumnDefinition(
-                            columns.size(), column.name(), TypeCoercion.removeModifiers(column.type()), true)));
+            for (ColumnDefinition column : StoredFunctions.deriveColumns(relation)) {
+                columns.add(
+                        ClusterVersion.isActive(2)
+                                ? column
+                                : new ColumnDefinition(columns.size(), column.name(), column.type(), true));
+            }
         }
         TableDefinitions.checkColumns(columns);
         return List.copyOf(columns);
@@ -185,10 +208,7 @@ public final class FunctionStatements {
         view.getAccess().requireOwner(old);
         FunctionHeader oldHeader = requireNonNull(old.function());
         FunctionHeader header = requireNonNull(function.function());
-        if (oldHeader.result() != header.result()
-                || !old.getColumnTypes().equals(function.getColumnTypes())
-                || (header.result() == FunctionHeader.Result.TABLE
-                        && !old.columns().equals(function.columns()))) {
+        if (oldHeader.result() != header.result() || !keepsColumns(old, function)) {
             throw createDefinitionError("cannot change return type of existing function");
         }
         Streams.forEachPair(
@@ -201,6 +221,25 @@ public final class FunctionStatements {
                         throw createDefinitionError("cannot remove parameter defaults from existing function");
                     }
                 });
+    }
+
+    private boolean keepsColumns(ViewDefinition old, ViewDefinition function) {
+        FunctionHeader header = requireNonNull(function.function());
+        if (header.result() != FunctionHeader.Result.TABLE) {
+            return old.getColumnTypes().equals(function.getColumnTypes());
+        }
+        ViewDefinition current = StoredFunctions.withCurrentColumns(old, view::findRelation);
+        if (!DropPlanner.findDependentViews(view.getCatalog(), old.name()).isEmpty()) {
+            // The dependents find the columns by their ids.
+            return current.columns().equals(function.columns());
+        }
+        // Without a binding, the old function may have the earlier columns of the relation that both return.
+        return (requireNonNull(old.function()).binding() == null
+                        && header.binding() != null
+                        && header.binding().resultRelation() != null)
+                || (current.getColumnTypes().equals(function.getColumnTypes())
+                        && Lists.transform(current.columns(), ColumnDefinition::name)
+                                .equals(Lists.transform(function.columns(), ColumnDefinition::name)));
     }
 
     private String dropFunctions(SchemaStatement.DropFunction statement) {
@@ -221,7 +260,10 @@ public final class FunctionStatements {
         AlterAction step = action;
         if (action instanceof AlterAction.Rename(String newName)) {
             // The function's name is also that of a result column in the text of a view.
-            List<ViewDefinition> dependents = DropPlanner.findDependentViews(view.getCatalog(), function.name());
+            List<ViewDefinition> dependents =
+                    DropPlanner.findDependentViews(view.getCatalog(), function.name()).stream()
+                            .filter(dependent -> dependent.function() == null)
+                            .toList();
             if (!dependents.isEmpty()) {
                 throw SqlException.createUnsupported("renaming a function that the view %s calls"
                         .formatted(dependents.getFirst().name()));
@@ -231,7 +273,17 @@ public final class FunctionStatements {
                             requireNonNull(function.function()).getParameterTypes())
                     .name());
         }
-        new RelationEditor(session, queries).applyStep(view, function, List.of(step));
+        if (!(action instanceof AlterAction.SetOwner)) {
+            new FunctionBinder(session)
+                    .bindOldCallers(
+                            action instanceof AlterAction.Rename(String newName)
+                                    ? newName
+                                    : FunctionHeader.removeParameterTypes(function.name())
+                                            .name());
+        }
+        CatalogView newView = session.getCatalogView();
+        new RelationEditor(session, queries)
+                .applyStep(newView, requireNonNull(newView.findRelation(function.name())), List.of(step));
         return "ALTER FUNCTION";
     }
 

@@ -11,6 +11,9 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.StoredTexts;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -20,6 +23,24 @@ final class RegclassDependencies {
             Pattern.compile("regclass|pg_(relation|table|total_relation)_size", Pattern.CASE_INSENSITIVE);
 
     private RegclassDependencies() {}
+
+    /** Returns {@code view} with dependencies on {@code readRelations}, and on those of {@code namedRelations} that can have one. */
+    static ViewDefinition setDependencies(
+            ViewDefinition view, List<Relation> readRelations, List<Relation> namedRelations, CatalogView catalog) {
+        Map<QualifiedName, Map<Integer, String>> columnNamesByDependency = new LinkedHashMap<>();
+        readRelations.forEach(
+                relation -> columnNamesByDependency.put(relation.name(), ViewDefinition.getColumnNames(relation)));
+        namedRelations.stream()
+                .filter(relation -> canDependOn(view.name(), relation, catalog)
+                        && catalog.getAccess()
+                                .hasSchemaPrivilege(relation.name().schema(), Privilege.USAGE))
+                .forEach(relation -> columnNamesByDependency.putIfAbsent(
+                        relation.name(),
+                        catalog.getAccess().hasPrivilege(relation, Privilege.SELECT)
+                                ? ViewDefinition.UNREAD_COLUMN_NAMES
+                                : ViewDefinition.WEAK_COLUMN_NAMES));
+        return view.withDependencies(columnNamesByDependency);
+    }
 
     /** Before {@code names} are renamed, adds a weak dependency for each literal that has none, as before release 0.5.0. */
     static void bindLiterals(SessionState session, Set<QualifiedName> names) {

@@ -5,7 +5,6 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.Privilege;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
@@ -13,15 +12,12 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
-import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.analysis.OutputColumn;
 import gangway.sql.analysis.StoredTexts;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** {@code CREATE VIEW}, and the stored query of a materialized view. One object runs one statement. */
 final class ViewCreator {
@@ -31,14 +27,14 @@ final class ViewCreator {
     private final CatalogView view;
     private final RelationCreator creator;
 
-    /** A query whose names were resolved in {@code catalog}. {@code boundSql} has the values of its session-dependent literals. */
-    record StoredQuery(AnalyzedQuery analysis, String boundSql, List<Relation> relations, CatalogView catalog) {
+    /** A query whose names were resolved in {@code catalog}. */
+    record StoredQuery(AnalyzedQuery analysis, StoredTexts.BoundText text, CatalogView catalog) {
         List<OutputColumn> columns() {
             return analysis.prepared().getColumns();
         }
 
         boolean readsTemporaryRelation() {
-            return relations.stream()
+            return text.readRelations().stream()
                     .map(relation -> relation.name().schema())
                     .anyMatch(CatalogView::isTemporarySchema);
         }
@@ -48,28 +44,11 @@ final class ViewCreator {
             List<String> searchPath = analysis.searchPath().stream()
                     .filter(schema -> schema.equals(name.schema()) || !CatalogView.isTemporarySchema(schema))
                     .toList();
-            Map<QualifiedName, Map<Integer, String>> columnNamesByDependency = new LinkedHashMap<>();
-            relations.forEach(
-                    relation -> columnNamesByDependency.put(relation.name(), ViewDefinition.getColumnNames(relation)));
-            StoredTexts.listRegclassRelations(analysis.sql(), catalog, analysis.searchPath()).stream()
-                    .filter(relation -> RegclassDependencies.canDependOn(name, relation, catalog)
-                            && catalog.getAccess()
-                                    .hasSchemaPrivilege(relation.name().schema(), Privilege.USAGE))
-                    .forEach(relation -> columnNamesByDependency.putIfAbsent(
-                            relation.name(),
-                            catalog.getAccess().hasPrivilege(relation, Privilege.SELECT)
-                                    ? ViewDefinition.UNREAD_COLUMN_NAMES
-                                    : ViewDefinition.WEAK_COLUMN_NAMES));
-            List<QualifiedName> dependencies = List.copyOf(columnNamesByDependency.keySet());
-            return new ViewDefinition(
-                    0,
-                    name,
-                    columns,
-                    boundSql,
-                    searchPath,
-                    dependencies,
-                    dependencies,
-                    List.copyOf(columnNamesByDependency.values()));
+            return RegclassDependencies.setDependencies(
+                    new ViewDefinition(0, name, columns, text.sql(), searchPath, List.of()),
+                    text.readRelations(),
+                    text.regclassRelations(),
+                    catalog);
         }
     }
 
@@ -92,7 +71,6 @@ final class ViewCreator {
         return new StoredQuery(
                 query,
                 StoredTexts.bindQuery(sql, currentView, query.searchPath(), creator.getSessionValues()),
-                StoredTexts.listReadRelations(sql, currentView, query.searchPath()),
                 currentView);
     }
 

@@ -123,6 +123,7 @@ public final class CatalogFunctions {
                         .map(FunctionEntry::formatResult)
                         .or(() -> findFunction(arguments).map(FunctionRows::formatResult));
             case "pg_get_functiondef" -> findFunction(arguments).flatMap(FunctionRows::formatDefinition);
+            case "pg_get_function_sqlbody" -> findFunction(arguments).flatMap(FunctionRows::formatSqlBody);
             case "pg_get_constraintdef" ->
                 Optional.ofNullable(constraintsByOid.get().get(arguments.getInt(0)))
                         .map(entry ->
@@ -207,8 +208,7 @@ public final class CatalogFunctions {
             case "pg_relation_size" ->
                 findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
-            case "pg_get_function_sqlbody",
-                    "pg_get_partkeydef",
+            case "pg_get_partkeydef",
                     "pg_get_ruledef",
                     "pg_get_statisticsobjdef_columns",
                     "pg_get_triggerdef",

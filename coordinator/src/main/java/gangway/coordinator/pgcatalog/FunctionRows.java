@@ -13,7 +13,10 @@ import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.analysis.StoredFunctions;
+import gangway.sql.analysis.StoredTexts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,7 +78,11 @@ record FunctionRows(CatalogObjects objects, View stored) {
                 .set("proargnames", names.stream().allMatch(String::isEmpty) ? null : List.copyOf(names))
                 .set("proacl", formatAccessList())
                 .set("prosrc", findBody().orElse(""))
-                .set("proconfig", header.usesCallerPath() ? null : List.of("search_path=" + formatSearchPath()));
+                .set(
+                        "proconfig",
+                        formatSearchPath()
+                                .map(path -> List.of("search_path=" + path))
+                                .orElse(null));
     }
 
     CatalogRow createRoutineRow() {
@@ -113,25 +120,50 @@ record FunctionRows(CatalogObjects objects, View stored) {
         return switch (getHeader().result()) {
             case VALUE -> getResultType().toString();
             case SET_OF_VALUES -> "SETOF " + getResultType();
-            case TABLE ->
-                stored.definition().columns().stream()
-                        .map(column -> Identifiers.quoteIfNeeded(column.name()) + " " + column.type())
-                        .collect(Collectors.joining(", ", "TABLE(", ")"));
+            case TABLE -> {
+                Relation relation =
+                        StoredFunctions.findResultRelation(stored.definition(), objects.request()::findRelation);
+                yield relation != null
+                        ? "SETOF " + Identifiers.quoteIfNeeded(relation.name().schema()) + "."
+                                + Identifiers.quoteIfNeeded(relation.name().name())
+                        : stored.definition().columns().stream()
+                                .map(column -> Identifiers.quoteIfNeeded(column.name()) + " " + column.type())
+                                .collect(Collectors.joining(", ", "TABLE(", ")"));
+            }
         };
     }
 
     Optional<String> formatDefinition() {
         FunctionHeader header = getHeader();
         return findBody()
-                .map(body -> "CREATE OR REPLACE FUNCTION %s(%s)\n RETURNS %s\n LANGUAGE sql\n %s%s%s\nAS '%s'\n"
+                .map(body -> "CREATE OR REPLACE FUNCTION %s(%s)\n RETURNS %s\n LANGUAGE sql\n %s%s%s\n%s\n"
                         .formatted(
                                 Identifiers.quoteName(getName()),
                                 formatArguments(/* includesDefaults= */ true),
                                 formatResult(),
                                 header.volatility(),
                                 header.isStrict() ? " STRICT" : "",
-                                header.usesCallerPath() ? "" : "\n SET search_path TO " + formatSearchPath(),
-                                body.replace("'", "''")));
+                                formatSearchPath()
+                                        .map(path -> "\n SET search_path TO " + path)
+                                        .orElse(""),
+                                formatSqlBody().orElse("AS '%s'".formatted(body.replace("'", "''")))));
+    }
+
+    /** Returns the {@code RETURN} clause, unless the function can be shown only with a string body. */
+    Optional<String> formatSqlBody() {
+        return findBody().flatMap(_ -> formatReturnExpression()).map(expression -> "RETURN " + expression);
+    }
+
+    private Optional<String> formatReturnExpression() {
+        return Optional.ofNullable(StoredTexts.formatReturnBody(
+                stored.definition(), objects.request()::findRelation, Identifiers::quoteIfNeeded));
+    }
+
+    /** {@code pg_dump} creates a function after its dependencies. */
+    static Stream<CatalogRow> listDependencies(CatalogObjects objects) {
+        return listFunctions(objects)
+                .flatMap(function -> function.stored.definition().dependencies().stream()
+                        .map(name -> RelationRows.createDependency(objects, "pg_proc", function.getOid(), name, "n")));
     }
 
     /** Returns null for the default, which lets everyone call the function. The catalog stores {@code EXECUTE} as {@code SELECT}. */
@@ -153,11 +185,17 @@ record FunctionRows(CatalogObjects objects, View stored) {
                 .toList();
     }
 
-    private String formatSearchPath() {
-        List<String> schemas = stored.definition().searchPath();
-        return schemas.isEmpty()
-                ? CatalogView.SYSTEM_SCHEMA
-                : schemas.stream().map(Identifiers::quoteIfNeeded).collect(Collectors.joining(", "));
+    /** A {@code RETURN} body that is shown as a string needs the path of its creation. */
+    private Optional<String> formatSearchPath() {
+        ViewDefinition function = stored.definition();
+        List<String> schemas =
+                getHeader().usesCallerPath() || formatReturnExpression().isPresent()
+                        ? StoredFunctions.findPathSetting(function)
+                        : function.searchPath();
+        return Optional.ofNullable(schemas)
+                .map(path -> path.isEmpty()
+                        ? CatalogView.SYSTEM_SCHEMA
+                        : path.stream().map(Identifiers::quoteIfNeeded).collect(Collectors.joining(", ")));
     }
 
     private Optional<String> findBody() {

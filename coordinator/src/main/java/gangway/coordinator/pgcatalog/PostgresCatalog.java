@@ -120,6 +120,7 @@ public final class PostgresCatalog {
             case "pg_depend" ->
                 Streams.concat(
                         RelationRows.listDependencies(objects),
+                        FunctionRows.listDependencies(objects),
                         SequenceRows.listDependencies(objects),
                         ExtensionRows.listMembers(objects));
             case "pg_init_privs" -> ExtensionRows.listInitialPrivileges(objects);

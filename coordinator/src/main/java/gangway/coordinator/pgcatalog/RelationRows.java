@@ -12,6 +12,7 @@ import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Spread;
 import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
@@ -221,18 +222,28 @@ final class RelationRows {
         return objects.listRelations()
                 .flatMap(entry -> Stream.ofNullable(entry.findQuery())
                         .flatMap(view -> Stream.concat(Stream.of(view.name()), view.dependencies().stream())
-                                .map(name -> new CatalogRow()
-                                        .set("classid", objects.getSystemTableOid("pg_rewrite"))
-                                        .set("objid", Oids.getPartOid(entry.oid(), 0))
-                                        .set(
-                                                "refclassid",
-                                                objects.getSystemTableOid(
-                                                        ViewDefinition.isFunction(objects.getCatalog()
-                                                                        .findRelation(name))
-                                                                ? "pg_proc"
-                                                                : "pg_class"))
-                                        .set("refobjid", Oids.getRelationOid(objects.getCatalog(), name))
-                                        .set("deptype", name.equals(view.name()) ? "i" : "n"))));
+                                .map(name -> createDependency(
+                                        objects,
+                                        "pg_rewrite",
+                                        Oids.getPartOid(entry.oid(), 0),
+                                        name,
+                                        name.equals(view.name()) ? "i" : "n"))));
+    }
+
+    /** Returns the row of {@code pg_depend} for the object {@code oid} of {@code catalogName}, which depends on the relation or function {@code name}. */
+    static CatalogRow createDependency(
+            CatalogObjects objects, String catalogName, int oid, QualifiedName name, String type) {
+        return new CatalogRow()
+                .set("classid", objects.getSystemTableOid(catalogName))
+                .set("objid", oid)
+                .set(
+                        "refclassid",
+                        objects.getSystemTableOid(
+                                ViewDefinition.isFunction(objects.getCatalog().findRelation(name))
+                                        ? "pg_proc"
+                                        : "pg_class"))
+                .set("refobjid", Oids.getRelationOid(objects.getCatalog(), name))
+                .set("deptype", type);
     }
 
     static Stream<CatalogRow> listTables(CatalogObjects objects) {

@@ -78,6 +78,11 @@ public record PastResolver(
     }
 
     @Override
+    public List<String> resolveSearchPath(List<String> elements) {
+        return view.resolveSearchPath(elements);
+    }
+
+    @Override
     public @Nullable ReadPoint findDefaultPoint() {
         String name = usesSnapshotSetting ? view.findSnapshotName() : null;
         return name == null ? null : new ReadPoint.Snapshot(name, /* isRequired= */ false);

@@ -42,7 +42,7 @@ public final class CatalogView implements RelationResolver {
     private final VirtualTables virtualTables;
     private final String temporarySchema;
     private final Settings settings;
-    private final List<String> explicitSearchPath = new ArrayList<>(2);
+    private final List<String> explicitSearchPath;
     private final List<String> searchPath = new ArrayList<>(3);
 
     CatalogView(AccessControl access, VirtualTables virtualTables, String temporarySchema, Settings settings) {
@@ -51,14 +51,7 @@ public final class CatalogView implements RelationResolver {
         this.virtualTables = virtualTables;
         this.temporarySchema = temporarySchema;
         catalog = access.catalog();
-        for (String element : settings.getSearchPath()) {
-            String schema = element.equals("$user") ? access.identity().team() : resolveAlias(element);
-            if (hasSchema(schema)
-                    && access.hasSchemaPrivilege(schema, Privilege.USAGE)
-                    && !explicitSearchPath.contains(schema)) {
-                explicitSearchPath.add(schema);
-            }
-        }
+        explicitSearchPath = resolveSearchPath(settings.getSearchPath());
         for (String implicitSchema : List.of(temporarySchema, SYSTEM_SCHEMA)) {
             if (hasSchema(implicitSchema) && !explicitSearchPath.contains(implicitSchema)) {
                 searchPath.add(implicitSchema);
@@ -142,6 +135,18 @@ public final class CatalogView implements RelationResolver {
     @Override
     public boolean hasSchema(String schema) {
         return virtualTables.getSchemaNames().contains(schema) || catalog.hasSchema(resolveAlias(schema));
+    }
+
+    @Override
+    public List<String> resolveSearchPath(List<String> elements) {
+        List<String> schemas = new ArrayList<>(2);
+        for (String element : elements) {
+            String schema = element.equals("$user") ? access.identity().team() : resolveAlias(element);
+            if (hasSchema(schema) && access.hasSchemaPrivilege(schema, Privilege.USAGE) && !schemas.contains(schema)) {
+                schemas.add(schema);
+            }
+        }
+        return schemas;
     }
 
     public void requireSchema(String schema) {

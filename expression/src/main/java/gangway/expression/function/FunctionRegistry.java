@@ -195,6 +195,14 @@ public final class FunctionRegistry {
                         && FunctionCatalog.getDefinition(call.signature()).readsCatalog());
     }
 
+    /** Returns whether {@code expression} calls a function that a worker cannot evaluate. */
+    public static boolean callsServer(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof Call call
+                        && FunctionCatalog.getDefinition(call.signature()).callsServer());
+    }
+
     /** Returns whether {@code expression} depends on its columns alone, and on no setting or clock. */
     public static boolean isImmutable(Expression expression) {
         return !Expressions.containsNode(expression, node -> switch (node) {

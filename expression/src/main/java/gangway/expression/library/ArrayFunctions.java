@@ -32,7 +32,7 @@ final class ArrayFunctions {
         defineSearches(library);
         library.define("array_to_string(anyarray,text,text?) text", ArrayFunctions::joinElements)
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("string_to_array(text,text,text?) text[]", row -> row.isNull(0) ? null : splitText(row))
                 .acceptNulls();
         library.define(

@@ -34,7 +34,7 @@ final class ConditionalFunctions {
                 .acceptNulls();
         library.define("pg_input_is_valid(text,any) bool", row -> row.isNull(0) ? null : isValidInput(row))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
         library.define("is_row_sampled(float4) bool", ConditionalFunctions::sampleRow)
                 .acceptNulls()

@@ -48,7 +48,7 @@ final class DateTimeFieldFunctions {
                         Double value = extractFromInfinity(row);
                         return value == null ? null : Floats.convertToNumeric(value, TypeKind.DOUBLE);
                     })
-                    .setVolatility(getVolatility(kind))
+                    .setCacheableVolatility(getVolatility(kind))
                     .setRewriter(call -> findField(call)
                             .map(field -> ArithmeticFunctions.withResultScale(
                                     call, FieldExtraction.getResultScale(field, kind)))
@@ -60,7 +60,7 @@ final class DateTimeFieldFunctions {
                             ArithmeticFunctions.declareFor(kind, "date_part(text,T) float8"),
                             row -> computeDatePart(row, kind))
                     .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
-                    .setVolatility(getVolatility(kind))
+                    .setCacheableVolatility(getVolatility(kind))
                     .setKernel((call, context, boxed) ->
                             createDatePartKernel(call, context, kind).orElse(boxed))
                     .markTotalIn(1);
@@ -69,7 +69,7 @@ final class DateTimeFieldFunctions {
             library.defineUnboxedLong(
                             ArithmeticFunctions.declareFor(kind, "date_trunc(text,T) T"),
                             row -> FieldTruncation.truncateTimestamp(getField(row), row.getLong(1), getZone(row, kind)))
-                    .setVolatility(getVolatility(kind))
+                    .setCacheableVolatility(getVolatility(kind))
                     .setKernel(DateTimeFieldFunctions::createTruncationKernel)
                     .markTotalIn(1);
             library.defineUnboxedLong(
@@ -86,7 +86,7 @@ final class DateTimeFieldFunctions {
                                 row.getLong(1),
                                 TimeZones.parseZone(
                                         row.getText(2), row.getSession().timeZone())))
-                .setVolatility(Volatility.STABLE)
+                .setCacheableVolatility(Volatility.STABLE)
                 .markTotalIn(1);
         library.define(
                         "date_trunc(text,interval) interval",

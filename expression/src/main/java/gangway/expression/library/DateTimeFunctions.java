@@ -115,7 +115,7 @@ final class DateTimeFunctions {
             ToLongFunction<Row> function = row -> DateTimes.addInterval(
                     row.getLong(0), getAddend(row, operator), row.getCompiled(zone.apply(row), ZoneConverter::new));
             library.define(declare.apply(operator.getSymbol() + "(T,interval) T"), function::applyAsLong)
-                    .setVolatility(volatility)
+                    .setCacheableVolatility(volatility)
                     .setKernel((call, context, _) -> {
                         Row row = new Row(call.arguments(), context);
                         Kernel general = UnboxedKernels.createLongKernel(row, function);
@@ -134,19 +134,18 @@ final class DateTimeFunctions {
                         row -> DateTimes.computeAge(
                                 TimeZones.convertToLocal(row.getLong(0), zone.apply(row)),
                                 TimeZones.convertToLocal(row.getLong(1), zone.apply(row))))
-                .setVolatility(volatility);
+                .setCacheableVolatility(volatility);
         library.define(
                         declare.apply("age(T) interval"),
                         row -> DateTimes.computeAge(
                                 DateTimes.getDate(SessionFunctions.getLocalTimestamp(row)) * MICROS_PER_DAY,
                                 TimeZones.convertToLocal(row.getLong(0), zone.apply(row))))
-                .setVolatility(Volatility.STABLE)
-                .setReadsStatementState();
+                .setVolatility(Volatility.STABLE);
         for (String parameters : List.of("T,T,T,T", "T,interval,T,T", "T,T,T,interval", "T,interval,T,interval")) {
             library.define(declare.apply("overlaps(" + parameters + ") bool"), DateTimeFunctions::testOverlap)
                     .setInfinityRule(DateTimeFunctions::testOverlap)
                     .acceptNulls()
-                    .setVolatility(volatility);
+                    .setCacheableVolatility(volatility);
         }
     }
 
@@ -176,11 +175,11 @@ final class DateTimeFunctions {
         library.defineUnboxedLong(
                         "timezone(text,timestamptz) timestamp",
                         row -> DateTimes.checkTimestamp(getZoneConverter(row).convertToLocal(row.getLong(1))))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.defineUnboxedLong(
                         "timezone(text,timestamp) timestamptz",
                         row -> getZoneConverter(row).convertToUtc(row.getLong(1)))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.defineUnboxedLong(
                 "timezone(interval,timestamptz) timestamp",
                 row -> DateTimes.addMicros(row.getLong(1), getOffsetMicros(row)));
@@ -190,12 +189,12 @@ final class DateTimeFunctions {
         library.defineUnboxedLong(
                         "date_add(timestamptz,interval,text?) timestamptz",
                         row -> DateTimes.addInterval(row.getLong(0), row.getInterval(1), getZoneArgument(row, 2)))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.defineUnboxedLong(
                         "date_subtract(timestamptz,interval,text?) timestamptz",
                         row -> DateTimes.addInterval(
                                 row.getLong(0), Intervals.negate(row.getInterval(1)), getZoneArgument(row, 2)))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
     }
 
     private static void defineConstructors(FunctionLibrary library) {
@@ -212,7 +211,7 @@ final class DateTimeFunctions {
                     return TextCodec.forType(DataType.TIMESTAMPTZ, row.getSession())
                             .parseValue(local + " " + row.getText(6, ""));
                 })
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define(
                 "make_interval(int4?,int4?,int4?,int4?,int4?,int4?,float8?) interval",
                 row -> Intervals.add(

@@ -33,22 +33,22 @@ final class FormattingFunctions {
 
     static void defineFunctions(FunctionLibrary library) {
         library.defineUnboxedText("to_char(timestamp,text) text", (row, output) -> writeTimestamp(row, null, output))
-                .setVolatility(Volatility.STABLE)
+                .setCacheableVolatility(Volatility.STABLE)
                 .markTotalIn(0);
         library.defineUnboxedText(
                         "to_char(timestamptz,text) text", (row, output) -> writeTimestamp(row, row.getZone(), output))
-                .setVolatility(Volatility.STABLE)
+                .setCacheableVolatility(Volatility.STABLE)
                 .markTotalIn(0);
         library.defineUnboxedText(
                         "to_char(interval,text) text",
                         (row, output) -> writeFields(row, CalendarFields.fromInterval(row.getInterval(0)), output))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("to_date(text,text) date", row -> readFields(row).getDate())
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define(
                         "to_timestamp(text,text) timestamptz",
                         row -> readFields(row).getTimestamp(row.getZone()))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         for (TypeKind kind :
                 List.of(TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE)) {
             library.define(
@@ -63,16 +63,16 @@ final class FormattingFunctions {
                         : NumberReader.parseNumber(getNumberTemplate(row), row.getText(0)));
         library.defineUnboxedText("format(text,any?...) text", FormatTemplate::writeCall)
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("record_out(any...) text", FormattingFunctions::formatRecord)
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("quote_ident(text) text", row -> SqlQuoting.quoteIdentifier(row.getText(0)));
         library.define("quote_literal(any) text", FormattingFunctions::quoteArgument)
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("quote_nullable(any) text", row -> row.isNull(0) ? "NULL" : quoteArgument(row))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
     }
 
     private static String formatRecord(Row row) {

@@ -54,7 +54,8 @@ public final class FunctionDefinition {
     private boolean isStrict = true;
     private boolean returnsSet;
     private boolean readsCatalog;
-    private boolean readsStatementState;
+    private boolean isCacheable;
+    private boolean callsServer;
     private boolean hasSideEffect;
 
     /** {@code function} is null if the function is unboxed, or if every call is rewritten to other functions. */
@@ -109,8 +110,14 @@ public final class FunctionDefinition {
         return hasSideEffect;
     }
 
+    /** Returns whether the result may depend on the statement's time, its session or the server, so that it must not be cached. */
     public boolean readsStatementState() {
-        return readsStatementState;
+        return volatility != Volatility.IMMUTABLE && !isCacheable;
+    }
+
+    /** Returns whether only a coordinator can evaluate the function, through {@link EvaluationContext#callServerFunction}. */
+    public boolean callsServer() {
+        return callsServer;
     }
 
     public boolean readsCatalog() {
@@ -172,6 +179,7 @@ public final class FunctionDefinition {
                             (Iterator<?>) requireNonNull(generator.apply(row)), _ -> rowCount.incrementAndGet());
                 });
         ordinality.isStrict = isStrict;
+        ordinality.isCacheable = isCacheable;
         return ordinality.setVolatility(volatility).markSetReturning();
     }
 
@@ -241,10 +249,16 @@ public final class FunctionDefinition {
         hasSideEffect = true;
     }
 
-    /** Declares that the result depends on the statement's time, its session or the server, so that it is not cached. */
+    /** Like {@link #setVolatility}, for a function that reads only the time zone and text styles, which are in the result cache's key. */
     @CanIgnoreReturnValue
-    FunctionDefinition setReadsStatementState() {
-        readsStatementState = true;
+    FunctionDefinition setCacheableVolatility(Volatility newVolatility) {
+        isCacheable = newVolatility != Volatility.VOLATILE;
+        return setVolatility(newVolatility);
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition setCallsServer() {
+        callsServer = true;
         return this;
     }
 

@@ -107,28 +107,28 @@ public final class JsonFunctions {
         // array_agg.
         library.define("json_build_row(any?...) json", row -> buildObject(row, ",", ":"))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("json_agg_finalfn(anyarray,bool) json", JsonFunctions::formatAggregatedArray)
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define(
                 "json_object_agg_finalfn(json[]) json",
                 row -> row.getArray(0).stream()
                         .flatMap(object -> JsonText.getMembers(String.valueOf(object)).stream())
                         .map(member -> JsonText.quoteString(member.key()) + " : " + member.value())
                         .collect(Collectors.joining(", ", "{ ", " }")));
-        library.define("to_json(any) json", row -> convertArgument(row, 0)).setVolatility(Volatility.STABLE);
+        library.define("to_json(any) json", row -> convertArgument(row, 0)).setCacheableVolatility(Volatility.STABLE);
         library.define("array_to_json(anyarray) json", row -> convertArgument(row, 0))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define(
                         "json_build_array(any?...) json",
                         row -> IntStream.range(0, row.getCount())
                                 .mapToObj(index -> convertArgument(row, index))
                                 .collect(Collectors.joining(", ", "[", "]")))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("json_build_object(any?...) json", row -> buildObject(row, ", ", " : "))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
     }
 
     /** Defines a function that narrows a document by {@code selector} twice: returning {@code kind}, and returning text. */

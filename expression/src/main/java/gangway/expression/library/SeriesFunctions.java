@@ -42,7 +42,7 @@ final class SeriesFunctions {
                                 value -> DateTimes.addInterval(value, step, zone));
                     })
                     .markSetReturning()
-                    .setVolatility(DateTimeFieldFunctions.getVolatility(kind));
+                    .setCacheableVolatility(DateTimeFieldFunctions.getVolatility(kind));
         }
     }
 

@@ -138,14 +138,13 @@ final class SessionFunctions {
         library.define(
                         "format_type(oid,int4) text",
                         row -> row.getContext().callServerFunction("format_type", row.getValues()))
+                .setCallsServer()
                 .setVolatility(Volatility.STABLE)
-                .setReadsStatementState()
                 .acceptNulls();
         COMMAND_FUNCTIONS.forEach(declaration ->
                 defineServerFunction(library, declaration, Volatility.VOLATILE).setHasSideEffect());
         library.defineKernel("gangway_next_value(int8,int4) int8", SessionFunctions::createSequenceKernel)
-                .setVolatility(Volatility.VOLATILE)
-                .setReadsStatementState();
+                .setVolatility(Volatility.VOLATILE);
         library.define("pg_sleep(float8) void", row -> sleepSeconds(row, row.getDouble(0)))
                 .setVolatility(Volatility.VOLATILE);
         library.define(
@@ -234,7 +233,7 @@ final class SessionFunctions {
     }
 
     private static void defineStable(FunctionLibrary library, String declaration, RowFunction function) {
-        library.define(declaration, function).setVolatility(Volatility.STABLE).setReadsStatementState();
+        library.define(declaration, function).setVolatility(Volatility.STABLE);
     }
 
     @CanIgnoreReturnValue
@@ -242,8 +241,8 @@ final class SessionFunctions {
             FunctionLibrary library, String declaration, Volatility volatility) {
         String name = FunctionSignature.parseDeclaration(declaration).name();
         return library.define(declaration, row -> row.getContext().callServerFunction(name, row.getValues()))
-                .setVolatility(volatility)
-                .setReadsStatementState();
+                .setCallsServer()
+                .setVolatility(volatility);
     }
 
     private static long roundFraction(Row row, long timestamp) {

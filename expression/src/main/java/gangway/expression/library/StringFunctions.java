@@ -51,10 +51,10 @@ final class StringFunctions {
         library.defineRewrite("||(anynonarray,text) text", castOperands);
         library.defineRewrite("||(text,anynonarray) text", castOperands);
         library.defineUnboxedText("output_text(any) text", (row, output) -> row.formatValue(0, output))
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.defineUnboxedText("concat(any...) text", (row, output) -> joinArguments(row, 0, EMPTY, output))
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.defineUnboxedText("concat_ws(text,any...) text", (row, output) -> {
                     if (row.isNull(0)) {
                         row.setResultNull();
@@ -63,7 +63,7 @@ final class StringFunctions {
                     }
                 })
                 .acceptNulls()
-                .setVolatility(Volatility.STABLE);
+                .setCacheableVolatility(Volatility.STABLE);
         library.define("repeat(text,int4) text", row -> repeatText(row.getText(0), Math.max(row.getInt(1), 0)));
         library.defineUnboxedText("lpad(text,int4,text?) text", (row, output) -> {
             writePadding(row, output);

@@ -12,6 +12,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Constant;
 import gangway.expression.SessionValues;
+import gangway.expression.Volatility;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.text.TextCodec;
@@ -165,5 +166,19 @@ class FunctionCatalogTest {
             }
         }
         return samples;
+    }
+
+    @Test
+    void stableFunctionIsCachedOnlyIfItDeclaresThat() {
+        FunctionSignature signature = FunctionSignature.parseDeclaration("get_value() int4");
+
+        assertThat(new FunctionDefinition(signature, _ -> 1L)
+                        .setVolatility(Volatility.STABLE)
+                        .readsStatementState())
+                .isTrue();
+        assertThat(new FunctionDefinition(signature, _ -> 1L)
+                        .setCacheableVolatility(Volatility.STABLE)
+                        .readsStatementState())
+                .isFalse();
     }
 }

@@ -1,6 +1,7 @@
 package gangway.plan.catalog;
 
 import gangway.columnar.DataType;
+import gangway.columnar.SinceVersion;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isStrict whether a NULL argument gives NULL, or no rows, without running the query
  * @param usesCallerPath whether the query's names resolve in the search path of the calling statement, and not in its own
+ * @param binding null before cluster version 2, which stored no dependencies of a function
  */
 public record FunctionHeader(
-        List<Parameter> parameters, Result result, boolean isStrict, boolean usesCallerPath, Volatility volatility) {
+        List<Parameter> parameters,
+        Result result,
+        boolean isStrict,
+        boolean usesCallerPath,
+        Volatility volatility,
+        @SinceVersion(2) @Nullable Binding binding) {
+    /**
+     * How the function's dependencies apply.
+     *
+     * @param hasReturnBody whether its query calls and reads its dependencies, as that of a view does. Other tables resolve by name.
+     * @param pathSetting the schemas of {@code SET search_path}, or null
+     * @param resultRelation the original name of the dependency whose current columns the function returns, or null
+     */
+    public record Binding(
+            boolean hasReturnBody,
+            @Nullable List<String> pathSetting,
+            @Nullable QualifiedName resultRelation) {}
+
+    /** Precedes the expression of a {@code RETURN} body in the function's query. */
+    public static final String RETURN_PREFIX = "SELECT ";
+
     /** {@code name} is empty if the parameter has none. {@code type} has no length, precision or scale. */
     public record Parameter(
             String name, DataType type, @Nullable String defaultSql) {}
@@ -49,5 +71,13 @@ public record FunctionHeader(
 
     public List<DataType> getParameterTypes() {
         return parameters.stream().map(Parameter::type).toList();
+    }
+
+    public FunctionHeader withParameters(List<Parameter> newParameters) {
+        return new FunctionHeader(newParameters, result, isStrict, usesCallerPath, volatility, binding);
+    }
+
+    public FunctionHeader withBinding(Binding newBinding) {
+        return new FunctionHeader(parameters, result, isStrict, usesCallerPath, volatility, newBinding);
     }
 }

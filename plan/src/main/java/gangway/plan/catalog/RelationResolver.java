@@ -17,6 +17,11 @@ public interface RelationResolver {
         return List.of();
     }
 
+    /** Returns the schemas that the value {@code elements} of {@code search_path} gives to the statement's user. */
+    default List<String> resolveSearchPath(List<String> elements) {
+        return elements.stream().filter(this::hasSchema).toList();
+    }
+
     /** Returns the query of {@code relation} if that is the table of a materialized view, and otherwise null. */
     default @Nullable ViewDefinition findMaterializedQuery(Relation relation) {
         return null;

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored query: a view, the query of a materialized view, or a SQL function. The first two read the relations that their names
- * had when they were created, whatever those are called now.
+ * A stored query: a view, the query of a materialized view, or a SQL function. Unless it is a function's string body, it reads
+ * the relations that its names had when it was created, whatever those are called now.
  *
  * @param querySql the text of its query, whose leading output columns are {@code columns}
  * @param searchPath the schemas in which the unqualified names of {@code querySql} are resolved
@@ -86,13 +86,23 @@ public record ViewDefinition(
         return dependency == null || isWeakDependency(dependency) ? null : dependency;
     }
 
-    /** Returns {@code dependencies} without those that only a {@code regclass} literal names. */
+    /** Like {@link #findDependency}, without the dependencies that are only named. */
+    public @Nullable QualifiedName findReadDependency(QualifiedName originalName) {
+        QualifiedName dependency = findDependency(originalName);
+        return dependency != null && isRead(dependencies.indexOf(dependency)) ? dependency : null;
+    }
+
+    /** Returns the dependencies that are read with the owner's privileges. A function has none, because it uses those of its caller. */
     public List<QualifiedName> listReadDependencies() {
         return IntStream.range(0, dependencies.size())
-                .filter(index -> originalColumnNames.isEmpty()
-                        || !originalColumnNames.get(index).containsValue(""))
+                .filter(index -> function == null && isRead(index))
                 .mapToObj(dependencies::get)
                 .toList();
+    }
+
+    private boolean isRead(int dependencyIndex) {
+        return originalColumnNames.isEmpty()
+                || !originalColumnNames.get(dependencyIndex).containsValue("");
     }
 
     /** Returns whether {@code other} has each relation that this query reads, with the same original names. */
@@ -218,6 +228,36 @@ public record ViewDefinition(
                 originalNames,
                 originalColumnNames,
                 newMaterialization,
+                function);
+    }
+
+    public ViewDefinition withFunction(FunctionHeader newFunction) {
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                materialization,
+                newFunction);
+    }
+
+    /** The keys of {@code columnNamesByDependency} become both the current and the original names. */
+    public ViewDefinition withDependencies(Map<QualifiedName, Map<Integer, String>> columnNamesByDependency) {
+        List<QualifiedName> names = List.copyOf(columnNamesByDependency.keySet());
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                names,
+                names,
+                List.copyOf(columnNamesByDependency.values()),
+                materialization,
                 function);
     }
 

@@ -19,12 +19,14 @@ import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable state of the binding of one statement. */
@@ -48,8 +50,18 @@ final class AnalysisContext {
     /** Lists the overloads of a SQL function. A default or a constraint can call none. */
     Function<QualifiedName, List<ViewDefinition>> functions = _ -> List.of();
 
+    /** Resolves the value of a function's {@code SET search_path}. */
+    UnaryOperator<List<String>> pathResolver = elements -> elements;
+
     /** The search path of the statement. */
     List<String> searchPath = List.of();
+
+    /** The {@code SET search_path} of the innermost function that has one and is being bound. It replaces {@link #searchPath}. */
+    @Nullable
+    List<String> pathSetting;
+
+    /** The ids of the functions whose literals are known to have fixed values. */
+    final Set<Long> checkedFunctionIds = new HashSet<>();
 
     /** Resolves past reads; null if only the stored text of a view or a default is analyzed. */
     @Nullable
@@ -82,6 +94,7 @@ final class AnalysisContext {
 
     void enableFunctions(RelationResolver resolver, List<String> statementPath) {
         functions = resolver::listFunctions;
+        pathResolver = resolver::resolveSearchPath;
         searchPath = statementPath;
     }
 

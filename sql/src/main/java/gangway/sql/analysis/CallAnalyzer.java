@@ -155,7 +155,12 @@ final class CallAnalyzer {
         }
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
-                : analyzeScalarArguments(name, call.arguments());
+                : analyzeScalarArguments(
+                        name,
+                        context.pathSetting == null
+                                ? call.arguments()
+                                : PathFunctions.qualifyArguments(
+                                        name, call.arguments(), new RegclassLiterals(context, scope)));
         return switch (name) {
             case "coalesce" -> {
                 checkArgumentCount(name, !arguments.isEmpty());
@@ -193,7 +198,11 @@ final class CallAnalyzer {
                         builtIn,
                         /* isInCalledFunction= */ context.viewDepth == 0 && !context.functionStack.isEmpty());
             }
-            return assignId(resolved, call);
+            return assignId(
+                    context.pathSetting != null && resolved instanceof Call builtIn
+                            ? PathFunctions.replaceCall(name, builtIn, context.pathSetting)
+                            : resolved,
+                    call);
         } catch (SqlException exception) {
             if (exception.getState() == SqlState.UNDEFINED_FUNCTION) {
                 FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);

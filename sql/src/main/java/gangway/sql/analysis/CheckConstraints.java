@@ -44,13 +44,16 @@ public final class CheckConstraints {
         context.references.recordCoercions(condition);
     }
 
+    private Expression lowerCondition() {
+        return RowLogicAnalyzer.applyFinalRewrites(Lowering.lowerValue(condition));
+    }
+
     /** Returns the enforced checks of {@code table}, with the stable functions of {@code context} evaluated. */
     public static List<RowChecker.Check> compileChecks(TableDefinition table, EvaluationContext context) {
         List<RowChecker.Check> checks = new ArrayList<>();
         for (TableConstraint.Check check : Iterables.filter(table.constraints(), TableConstraint.Check.class)) {
             if (check.isEnforced()) {
-                Expression condition = RowLogicAnalyzer.applyFinalRewrites(
-                        Lowering.lowerValue(new CheckConstraints(table, check.sql()).condition));
+                Expression condition = new CheckConstraints(table, check.sql()).lowerCondition();
                 checks.add(new RowChecker.Check(
                         check.name(), ConstantFolder.foldConstants(condition, List.of(), context)));
             }
@@ -65,8 +68,11 @@ public final class CheckConstraints {
         Expression condition = analysis.condition;
         RowLogicAnalyzer.rejectSubqueries(List.of(condition), "a check constraint", "Use only the columns of the row.");
         Expressions.visitNodes(condition, CompositeValue::rejectNode);
-        if (isEnforced && (FunctionRegistry.isVolatile(condition) || FunctionRegistry.readsCatalog(condition))) {
-            throw SqlException.createUnsupported("a volatile or catalog function in a check constraint");
+        if (isEnforced
+                && (FunctionRegistry.isVolatile(condition)
+                        || FunctionRegistry.callsServer(analysis.lowerCondition()))) {
+            throw SqlException.createUnsupported(
+                    "a volatile function, or one that reads the catalog or a setting, in a check constraint");
         }
         return new TableConstraint.Check(
                 name,

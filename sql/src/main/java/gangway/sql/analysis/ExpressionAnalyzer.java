@@ -174,7 +174,8 @@ final class ExpressionAnalyzer {
             case Collate collate -> resolveCollate(collate);
             case CaseExpression choice -> resolveCase(choice);
             case FunctionCall call -> new CallAnalyzer(context, scope).analyzeCall(call);
-            case RowValue _, Star _ -> throw SqlException.createUnsupported("a row value in this context");
+            case Star star -> scope.resolveScalarStar(star);
+            case RowValue _ -> throw SqlException.createUnsupported("a row value in this context");
             case NamedArgument _ -> throw SqlException.createUnsupported("a named argument of this function");
             case DefaultValue _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");

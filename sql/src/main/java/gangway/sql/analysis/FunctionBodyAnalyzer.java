@@ -1,6 +1,7 @@
 package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -26,39 +27,51 @@ import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the query of a SQL function for one call. Its names resolve now, and its relations need the caller's privileges. So a stored
- * text that calls the function depends only on its signature and result.
+ * Binds the query of a SQL function for one call. The names of a string body resolve now, and those of a {@code RETURN} body
+ * through its dependencies. Its relations need the caller's privileges, so a stored text that calls the function depends only on its
+ * signature and result.
  */
 public final class FunctionBodyAnalyzer {
     private final AnalysisContext context;
     private final ViewDefinition function;
     private final FunctionHeader header;
-    private final List<Field> parameters = new ArrayList<>();
+    private final List<Field> parameters;
+    private final List<Expression> arguments;
+    private final boolean hasReturnBody;
+    private final @Nullable List<String> pathSetting;
     private final Scope scope;
 
     FunctionBodyAnalyzer(
             AnalysisContext context, Scope callerScope, ViewDefinition function, List<Expression> arguments) {
         this.context = context;
         this.function = function;
+        this.arguments = arguments;
         header = requireNonNull(function.function());
-        for (int index = 0; index < arguments.size(); index++) {
-            parameters.add(new Field(
-                    header.parameters().get(index).name(),
-                    new BoundExpression.FunctionArgument(
-                            context.functionStack.size(),
-                            index,
-                            arguments.get(index).type())));
+        Namespace names =
+                createParameters(function, Lists.transform(arguments, Expression::type), context.functionStack.size());
+        parameters = names.fields();
+        hasReturnBody = StoredFunctions.hasReturnBody(function);
+        List<String> ownSetting = StoredFunctions.findPathSetting(function);
+        pathSetting = ownSetting == null ? context.pathSetting : context.pathResolver.apply(ownSetting);
+        scope = hasReturnBody
+                ? callerScope.createFunctionRoot(names, function.searchPath(), function)
+                : callerScope.createFunctionRoot(names, requireNonNullElse(pathSetting, context.searchPath), null);
+    }
+
+    /** {@code depth} is the number of functions around the call. */
+    static Namespace createParameters(ViewDefinition function, List<DataType> types, int depth) {
+        List<Field> fields = new ArrayList<>();
+        for (FunctionHeader.Parameter parameter :
+                requireNonNull(function.function()).parameters()) {
+            fields.add(new Field(
+                    parameter.name(),
+                    new BoundExpression.FunctionArgument(depth, fields.size(), types.get(fields.size()))));
         }
-        scope = callerScope.createFunctionRoot(
-                Namespace.ofTable(
-                        null,
-                        FunctionHeader.removeParameterTypes(function.name()).name(),
-                        parameters,
-                        Constant.TRUE,
-                        null),
-                header.usesCallerPath() ? context.searchPath : function.searchPath());
+        return Namespace.ofTable(
+                null, FunctionHeader.removeParameterTypes(function.name()).name(), fields, Constant.TRUE, null);
     }
 
     /** Throws unless the defaults and the query of {@code function} are valid, with the given relations and search path. */
@@ -100,7 +113,8 @@ public final class FunctionBodyAnalyzer {
                 throw SqlException.createUnsupported(
                         "a volatile call in a subquery or beside FROM, in a function that returns one value,");
             }
-            Expression hasArguments = createNullCheck();
+            Expression hasArguments =
+                    Expressions.combineConjuncts(List.of(createNullCheck(), createArgumentUse(value)));
             return hasArguments.equals(Constant.TRUE)
                     ? value
                     : new Expression.Case(
@@ -121,14 +135,25 @@ public final class FunctionBodyAnalyzer {
         }
         return analyzeInFunction(() -> {
             Scope blockScope = scope.createBlock(Clause.FROM);
-            Source source = new FromAnalyzer(context, blockScope).readQuery(analyzeQuery(blockScope), null);
+            AnalyzedQuery query = analyzeQuery(blockScope);
+            Expression argumentUse = createArgumentUse(createSublink(query.query(), query));
+            // Only in the block of the volatile call can the condition make that call run for each outer row.
+            Source source = new FromAnalyzer(context, blockScope)
+                    .readQuery(
+                            query.query() instanceof QueryTree.Select select && !argumentUse.equals(Constant.TRUE)
+                                    ? new AnalyzedQuery(
+                                            select.withWhere(
+                                                    Expressions.combineConjuncts(List.of(select.where(), argumentUse))),
+                                            query.fields())
+                                    : query,
+                            null);
+            Expression condition = Expressions.combineConjuncts(List.of(createNullCheck(), argumentUse));
             List<Expression> values = Streams.zip(
                             Field.getValues(source.namespace().fields()).stream(),
                             columns.stream(),
                             FunctionBodyAnalyzer::convertResult)
                     .toList();
-            return nameColumns(
-                    QueryTree.Select.of(blockScope.block().level, source.item(), createNullCheck(), values), values);
+            return nameColumns(QueryTree.Select.of(blockScope.block().level, source.item(), condition, values), values);
         });
     }
 
@@ -146,13 +171,20 @@ public final class FunctionBodyAnalyzer {
         if (context.functionStack.contains(function.id())) {
             throw SqlException.createUnsupported("the recursive SQL function " + function.name());
         }
+        context.limits.countText(function.querySql());
         context.functionStack.push(function.id());
+        List<String> outerSetting = context.pathSetting;
+        context.pathSetting = pathSetting;
         try {
+            if (hasReturnBody && context.checkedFunctionIds.add(function.id())) {
+                StoredLiterals.requireFixedValues(function, context);
+            }
             return analysis.get();
         } catch (SqlException exception) {
             throw new SqlException(
                     exception.getError().withPosition(0).withContext("SQL function " + function.name()), exception);
         } finally {
+            context.pathSetting = outerSetting;
             context.functionStack.pop();
         }
     }
@@ -173,6 +205,12 @@ public final class FunctionBodyAnalyzer {
                     SqlState.INVALID_FUNCTION_DEFINITION,
                     "the function's query returns %s columns, but %s are declared"
                             .formatted(query.fields().size(), function.columns().size()));
+        }
+        if (context.hasDroppedColumn) {
+            BoundTrees.visitQuery(query.query(), DroppedColumn::rejectNode, _ -> {});
+        }
+        if (StoredFunctions.findResultRelation(function, context.relations) == null) {
+            StoredFunctions.requireUnchangedColumns(function, syntax, query.fields());
         }
         return query;
     }
@@ -214,6 +252,24 @@ public final class FunctionBodyAnalyzer {
                 .filter(_ -> header.isStrict())
                 .<Expression>map(parameter -> new Expression.Not(new Expression.IsNull(parameter.value())))
                 .toList());
+    }
+
+    /**
+     * Returns a true condition that reads each varying argument if {@code body} is volatile. A subquery that no longer read its outer
+     * rows would run once, and give all of them one value.
+     */
+    private Expression createArgumentUse(Expression body) {
+        if (arguments.stream().noneMatch(BoundTrees::readsRows) || !BoundTrees.isVolatile(body)) {
+            return Constant.TRUE;
+        }
+        List<Expression> conditions = new ArrayList<>();
+        Streams.forEachPair(parameters.stream(), arguments.stream(), (parameter, argument) -> {
+            if (BoundTrees.readsRows(argument)) {
+                Expression isNull = new Expression.IsNull(parameter.value());
+                conditions.add(new Expression.Or(List.of(isNull, new Expression.Not(isNull))));
+            }
+        });
+        return Expressions.combineConjuncts(conditions);
     }
 
     /** A value of the declared kind keeps its scale, with which the engine computes faster. */

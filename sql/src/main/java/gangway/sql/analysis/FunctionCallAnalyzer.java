@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.ResolvedCall;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ViewDefinition;
@@ -22,6 +24,7 @@ import gangway.sql.syntax.SqlExpression.FunctionCall;
 import gangway.sql.syntax.SqlExpression.NamedArgument;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +51,10 @@ final class FunctionCallAnalyzer {
         }
     }
 
-    /** A view calls only the functions that it depends on. */
+    /** A view or a bound {@code RETURN} body calls only the functions that it depends on. */
     private List<ViewDefinition> listOverloads(QualifiedName name) {
         ViewDefinition view = scope.view();
-        if (view == null) {
+        if (view == null || (view.function() != null && view.function().binding() == null)) {
             return context.functions.apply(name);
         }
         return view.originalNames().stream()
@@ -90,7 +93,8 @@ final class FunctionCallAnalyzer {
         Invocation invocation = resolveOverload(analyzeArguments());
         ViewDefinition function = invocation.function();
         int number = scope.block().createItemNumber();
-        boolean isScalar = function.columns().size() == 1;
+        boolean returnsRelation = StoredFunctions.findResultRelation(function, context.relations) != null;
+        boolean isScalar = function.columns().size() == 1 && !returnsRelation;
         AnalyzedQuery rows = new FunctionBodyAnalyzer(context, scope, function, invocation.arguments()).analyzeRows();
         List<Field> fields = requireNonNull(function.function()).result() == FunctionHeader.Result.TABLE
                 ? rows.fields()
@@ -99,6 +103,13 @@ final class FunctionCallAnalyzer {
                                 ? call.name().getName()
                                 : item.alias().name(),
                         rows.fields().getFirst().value()));
+        ViewDefinition view = scope.view();
+        if (returnsRelation && view != null && view.dependencies().contains(function.name())) {
+            Map<Integer, Field> fieldsById = new HashMap<>();
+            Streams.forEachPair(
+                    function.columns().stream().map(ColumnDefinition::id), fields.stream(), fieldsById::put);
+            fields = new TableAnalyzer(context, scope).restoreColumns(view, function, fieldsById);
+        }
         Source source = Source.of(
                 scope,
                 number,
@@ -145,7 +156,7 @@ final class FunctionCallAnalyzer {
         }
         ResolvedCall<ViewDefinition> resolved =
                 FunctionRegistry.chooseOverload(call.name().toString(), typesByOverload, writtenArguments);
-        ViewDefinition function = resolved.function();
+        ViewDefinition function = StoredFunctions.withCurrentColumns(resolved.function(), context.relations);
         List<FunctionHeader.Parameter> parameters =
                 requireNonNull(function.function()).parameters();
         List<Integer> indexes = requireNonNull(findParameterIndexes(function));
@@ -155,9 +166,10 @@ final class FunctionCallAnalyzer {
                     ? context.recordCoercions(resolved.arguments().get(indexes.indexOf(index)))
                     : FunctionBodyAnalyzer.analyzeDefault(context, parameters.get(index));
         }
-        if (scope.view() == null) {
+        if (!scope.isInView()) {
             context.readRelations.add(function);
-        } else {
+        }
+        if (scope.view() != null) {
             context.references.recordFunctionUse(
                     new ReferenceRecorder.FunctionUse(scope.view(), call.name(), function));
         }

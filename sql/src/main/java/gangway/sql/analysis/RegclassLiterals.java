@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.text.SqlQuoting;
@@ -48,6 +49,9 @@ final class RegclassLiterals {
             return literal;
         }
         if (view == null && !context.references.isRecording()) {
+            if (!context.functionStack.isEmpty()) {
+                return applyPathSetting(literal);
+            }
             requireSchemaInDefault(name);
             return literal;
         }
@@ -60,6 +64,22 @@ final class RegclassLiterals {
             context.references.recordRegclassLiteral(
                     new ReferenceRecorder.RegclassLiteral(view, literal.position(), relation));
         }
+        return new Literal(literal.kind(), formatName(qualifiedName), literal.position());
+    }
+
+    /** Qualifies a name that would be looked up in the session's path, if a function's {@code SET search_path} replaces that. */
+    Literal applyPathSetting(Literal literal) {
+        List<String> path = context.pathSetting;
+        ObjectName name = parseName(literal);
+        if (path == null || name == null || name.getQualifier() != null) {
+            return literal;
+        }
+        Relation relation =
+                new TableAnalyzer(context, Scope.createRoot(path, true)).findRelation(name, writtenName -> writtenName);
+        // The name of a sequence is not that of a relation.
+        QualifiedName qualifiedName = relation != null
+                ? relation.name()
+                : new QualifiedName(Iterables.getFirst(path, TableAnalyzer.SYSTEM_SCHEMA), name.getName());
         return new Literal(literal.kind(), formatName(qualifiedName), literal.position());
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param block the block to which {@code namespace} belongs
  * @param commonTable the {@code WITH} item that this scope adds
  * @param isStoredText whether the text comes from the catalog, as for a view or default, and not from the statement
- * @param view the view whose query this scope is part of
+ * @param view the view, or the function with a {@code RETURN} body, whose query this scope is part of
  * @param functionArguments the values of {@code $1} and so on, if this scope is part of a function's query
  */
 record Scope(
@@ -52,7 +52,7 @@ record Scope(
     }
 
     /** Returns the scope of a function that is called here. It sees only {@code parameters}, and continues this scope's levels. */
-    Scope createFunctionRoot(Namespace parameters, List<String> functionPath) {
+    Scope createFunctionRoot(Namespace parameters, List<String> functionPath, @Nullable ViewDefinition boundFunction) {
         return new Scope(
                 null,
                 parameters,
@@ -61,8 +61,13 @@ record Scope(
                 null,
                 functionPath,
                 true,
-                null,
+                boundFunction,
                 Field.getValues(parameters.fields()));
+    }
+
+    /** Returns whether this scope's own text is that of a view, which reads with the privileges of its owner. */
+    boolean isInView() {
+        return view != null && view.function() == null;
     }
 
     Scope createChild(Namespace names, Clause childClause) {
@@ -136,7 +141,7 @@ record Scope(
         return matches.getFirst().value();
     }
 
-    /** Returns the table if {@code expression} is {@code table.*}, or a table name that no column hides. */
+    /** Returns the table if {@code expression} is {@code table.*}, or a table name that no column hides. A scalar has no row. */
     Namespace.@Nullable Table findWholeRow(SqlExpression expression, ReferenceRecorder references) {
         List<String> qualifier = switch (expression) {
             case SqlExpression.Star star -> star.qualifier();
@@ -147,7 +152,17 @@ record Scope(
             default -> List.of();
         };
         references.recordTableUse(this, qualifier, expression.position());
-        return qualifier.isEmpty() ? null : resolveTable(qualifier);
+        Namespace.Table table = qualifier.isEmpty() ? null : resolveTable(qualifier);
+        return table == null || table.isScalar() ? null : table;
+    }
+
+    /** Returns the value of {@code function.*}, where the function returns a scalar. */
+    Expression resolveScalarStar(SqlExpression.Star star) {
+        Namespace.Table table = star.qualifier().isEmpty() ? null : resolveTable(star.qualifier());
+        if (table == null || !table.isScalar()) {
+            throw SqlException.createUnsupported("a row value in this context");
+        }
+        return table.fields().getFirst().value();
     }
 
     private @Nullable Scope findColumnScope(String name) {

@@ -194,7 +194,7 @@ final class SelectAnalyzer {
     }
 
     private String deriveName(QueryBody.SelectItem item) {
-        boolean isStoredView = scope.view() != null;
+        boolean isStoredView = scope.isInView();
         String name = context.columnNames.deriveName(item, isStoredView);
         if (context.references.isRecording() && !name.equals(context.columnNames.deriveName(item, !isStoredView))) {
             context.references.recordRequiredAlias(

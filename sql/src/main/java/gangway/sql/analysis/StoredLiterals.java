@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the time literals whose value would depend on the reader, such as {@code 'today'}. {@link StoredTexts} stores none,
- * but releases before 0.5.0 did, and they did not record the creator's time, time zone or {@code DateStyle}.
+ * but releases before 0.5.0 did, and 0.6.0 did in functions. They did not record the creator's time, time zone or {@code DateStyle}.
  */
 final class StoredLiterals {
     /** Matches each string that a session may read in its own way. It saves other views a second analysis. */
@@ -50,6 +50,21 @@ final class StoredLiterals {
                     "view \"%s\"".formatted(view.name()),
                     "Set the intended TimeZone, and recreate the view with CREATE OR REPLACE VIEW.");
         });
+    }
+
+    /** Throws 55000 if a literal of the {@code RETURN} body of {@code function}, which is called in {@code caller}, has no fixed value. */
+    static void requireFixedValues(ViewDefinition function, AnalysisContext caller) {
+        if (new SqlEditor(function.querySql()).containsString(POSSIBLE_TIME.asPredicate())) {
+            for (Cast literal : StoredTexts.findSessionLiterals(function, caller.relations, caller.functions)
+                    .values()) {
+                if (findFixedValue(literal).isEmpty()) {
+                    throw createError(
+                            literal,
+                            "function " + function.name(),
+                            "Set the intended TimeZone, and recreate the function with CREATE OR REPLACE FUNCTION.");
+                }
+            }
+        }
     }
 
     /** Throws 55000 if a literal of {@code value}, the default of {@code column}, has no fixed value. */
@@ -84,7 +99,7 @@ final class StoredLiterals {
             return view;
         }
         Map<Constant, String> textsByValue = new HashMap<>();
-        new TreeMap<>(StoredTexts.findSessionLiterals(view, relations))
+        new TreeMap<>(StoredTexts.findSessionLiterals(view, relations, _ -> List.of()))
                 .forEach((position, literal) -> findFixedValue(literal)
                         .ifPresentOrElse(
                                 value -> {

@@ -11,6 +11,7 @@ import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -29,8 +30,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the SQL texts that the catalog stores, which are the queries of views and the defaults of columns, so that they
- * mean the same to every reader. Literals are bound in the text itself, and names by {@link ViewDefinition}.
+ * Binds the SQL texts that the catalog stores, which are the queries of views, the {@code RETURN} bodies of functions and
+ * the defaults of columns and parameters, so that they mean the same to every reader. Literals are bound in the text itself, and names by {@link ViewDefinition}.
  */
 public final class StoredTexts {
     private final AnalysisContext context;
@@ -45,43 +46,62 @@ public final class StoredTexts {
     }
 
     /**
-     * Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}.
-     * A {@code regclass} literal gets its schema, and a select list item an alias if a stored view would name it differently.
+     * A query that is ready to be stored.
+     *
+     * @param sql its text, with the value of each literal that depends on the session, and the schema of each {@code regclass} literal.
+     *     A select list item of a view has an alias if a stored view would name it differently.
+     * @param readRelations the relations and functions that it names, without those that the functions read
+     * @param regclassRelations the relations that its {@code regclass} literals name
      */
-    public static String bindQuery(
+    public record BoundText(String sql, List<Relation> readRelations, List<Relation> regclassRelations) {}
+
+    /** Binds the query of a new view. */
+    public static BoundText bindQuery(
             String sql, RelationResolver relations, List<String> searchPath, SessionValues session) {
-        StoredTexts texts = analyzeNewQuery(sql, relations, searchPath);
+        StoredTexts texts = new StoredTexts(relations::findRelation);
+        texts.context.enableFunctions(relations, searchPath);
+        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
         SqlEditor editor = new SqlEditor(sql);
         texts.context
                 .references
                 .getRequiredAliases(null)
                 .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
-        return replaceLiterals(texts.context, editor, session);
+        return texts.completeBinding(editor, session);
     }
 
-    /** Returns the relations and functions that {@code sql} names, without those that the functions read. */
-    public static List<Relation> listReadRelations(String sql, RelationResolver relations, List<String> searchPath) {
-        return List.copyOf(analyzeNewQuery(sql, relations, searchPath).context.readRelations);
+    /** Binds the {@code RETURN} body of {@code function}, without regard to its dependencies. */
+    public static BoundText bindReturnBody(ViewDefinition function, RelationResolver relations, SessionValues session) {
+        return analyzeUnboundBody(function, relations).completeBinding(new SqlEditor(function.querySql()), session);
     }
 
-    private static StoredTexts analyzeNewQuery(String sql, RelationResolver relations, List<String> searchPath) {
+    /** Returns the functions that the names in the {@code RETURN} body of {@code function} mean now. */
+    public static List<Relation> listCallees(ViewDefinition function, RelationResolver relations) {
+        return analyzeUnboundBody(function, relations).context.readRelations.stream()
+                .filter(ViewDefinition::isFunction)
+                .toList();
+    }
+
+    private static StoredTexts analyzeUnboundBody(ViewDefinition function, RelationResolver relations) {
         StoredTexts texts = new StoredTexts(relations::findRelation);
-        texts.context.enableFunctions(relations, searchPath);
-        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        texts.context.enableFunctions(relations, function.searchPath());
+        texts.analyzeReturnBody(function, /* usesDependencies= */ false);
         return texts;
     }
 
-    /** Returns the relations that the {@code regclass} literals of {@code sql} name. */
-    public static List<Relation> listRegclassRelations(
-            String sql, RelationResolver relations, List<String> searchPath) {
-        StoredTexts texts = analyzeNewQuery(sql, relations, searchPath);
-        return List.copyOf(texts.context.references.getRegclassRelations(null).values());
+    private BoundText completeBinding(SqlEditor editor, SessionValues session) {
+        return new BoundText(
+                replaceLiterals(context, editor, session),
+                List.copyOf(context.readRelations),
+                List.copyOf(context.references.getRegclassRelations(null).values()));
     }
 
     /** Returns the relations that the {@code regclass} literals of {@code view} name, or none if it is invalid. */
     public static List<Relation> listRegclassRelations(
             ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
         StoredTexts texts = new StoredTexts(relations);
+        if (view.function() != null) {
+            return List.of();
+        }
         try {
             ViewDefinition unified = StoredLiterals.unifySpellings(view, relations);
             texts.analyzeView(unified);
@@ -124,13 +144,17 @@ public final class StoredTexts {
     public static Set<Integer> findReferencedColumnIds(
             ViewDefinition view, Relation relation, Function<QualifiedName, @Nullable Relation> relations) {
         StoredTexts texts = new StoredTexts(relations);
-        texts.analyzeView(StoredLiterals.unifySpellings(view, relations));
+        if (view.function() == null || StoredFunctions.hasReturnBody(view)) {
+            texts.analyzeView(StoredLiterals.unifySpellings(view, relations));
+        }
         return texts.context.references.getReferencedColumnIds(view, relation);
     }
 
     /** Returns, by position, the literals of the view's own text that a reader's session parses, up to the first error. */
     static Map<Integer, Expression.Cast> findSessionLiterals(
-            ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
+            ViewDefinition view,
+            Function<QualifiedName, @Nullable Relation> relations,
+            Function<QualifiedName, List<ViewDefinition>> functions) {
         // Inner views count as tables, because each level would otherwise double the analysis.
         StoredTexts texts = new StoredTexts(
                 name -> {
@@ -141,6 +165,7 @@ public final class StoredTexts {
                             : relation;
                 },
                 view);
+        texts.context.functions = functions;
         try {
             texts.analyzeView(view);
         } catch (SqlException _) {
@@ -182,8 +207,46 @@ public final class StoredTexts {
         return new ViewFormatter(view, texts.context.references, identifierQuoter, isVisible).formatQuery(fields);
     }
 
+    /**
+     * Returns the expression of the {@code RETURN} body of {@code function}, with the current qualified names of what it reads. Returns
+     * null if the body is a string, is invalid or names something that is not a dependency.
+     */
+    public static @Nullable String formatReturnBody(
+            ViewDefinition function,
+            Function<QualifiedName, @Nullable Relation> relations,
+            UnaryOperator<String> identifierQuoter) {
+        FunctionHeader.Binding binding = requireNonNull(function.function()).binding();
+        if (binding == null || !binding.hasReturnBody()) {
+            return null;
+        }
+        StoredTexts texts = new StoredTexts(relations);
+        try {
+            texts.analyzeView(function);
+        } catch (SqlException _) {
+            return null;
+        }
+        return texts.context.readRelations.stream()
+                        .allMatch(relation -> function.dependencies().contains(relation.name()))
+                ? new ViewFormatter(function, texts.context.references, identifierQuoter, _ -> false)
+                        .formatText()
+                        .substring(FunctionHeader.RETURN_PREFIX.length())
+                : null;
+    }
+
     private AnalyzedQuery analyzeView(ViewDefinition view) {
-        return analyzeQuery(view.querySql(), Scope.createRoot(view));
+        return view.function() == null
+                ? analyzeQuery(view.querySql(), Scope.createRoot(view))
+                : analyzeReturnBody(view, /* usesDependencies= */ true);
+    }
+
+    private AnalyzedQuery analyzeReturnBody(ViewDefinition function, boolean usesDependencies) {
+        Namespace parameters = FunctionBodyAnalyzer.createParameters(
+                function, requireNonNull(function.function()).getParameterTypes(), /* depth= */ 0);
+        context.functionStack.push(function.id());
+        return analyzeQuery(
+                function.querySql(),
+                Scope.createRoot(List.of(), true)
+                        .createFunctionRoot(parameters, function.searchPath(), usesDependencies ? function : null));
     }
 
     private AnalyzedQuery analyzeQuery(String sql, Scope scope) {

@@ -73,9 +73,15 @@ final class TableAnalyzer {
             context.viewPoint = ReadPoints.analyzeVersion(context, reference.version());
         }
         try {
-            return scope.view() == null
+            ViewDefinition view = scope.view();
+            Relation dependency = view == null
+                    ? null
+                    : scope.isInView()
+                            ? resolveRelation(reference.name())
+                            : findRelation(reference.name(), view::findReadDependency);
+            return view == null || dependency == null
                     ? readName(reference)
-                    : readDependency(scope.view(), resolveRelation(reference.name()), reference);
+                    : readDependency(view, dependency, reference);
         } finally {
             context.viewPoint = outerPoint;
         }
@@ -171,7 +177,7 @@ final class TableAnalyzer {
 
     Source readRelation(Relation relation, FromItem.@Nullable Alias alias) {
         // A view reads its tables with the privileges of its owner.
-        if (scope.view() == null) {
+        if (!scope.isInView()) {
             context.readRelations.add(relation);
         }
         RelationRows rows = expandRelation(relation);
@@ -193,6 +199,9 @@ final class TableAnalyzer {
 
     /** Reads {@code relation} with the name and the columns that it had when {@code view} was created. */
     private Source readDependency(ViewDefinition view, Relation relation, FromItem.TableReference reference) {
+        if (!scope.isInView()) {
+            context.readRelations.add(relation);
+        }
         BoundPastTable past = findPastTable(relation.name());
         RelationRows current = past == null ? expandRelation(relation) : scanWithAbsentColumns(past, relation);
         List<Expression> values = Field.getValues(current.fields());
@@ -206,6 +215,15 @@ final class TableAnalyzer {
             fieldsById.putAll(mapPresentFields(past, relation, current));
         }
 
+        return createSource(
+                current,
+                restoreColumns(view, relation, fieldsById),
+                view.getOriginalName(relation.name()),
+                reference.alias());
+    }
+
+    /** Returns the columns that {@code relation} had when {@code view} was created, given its current ones. */
+    List<Field> restoreColumns(ViewDefinition view, Relation relation, Map<Integer, Field> fieldsById) {
         List<Field> fields = new ArrayList<>();
         view.getOriginalColumnNames(relation).forEach((columnId, name) -> {
             Field field = fieldsById.get(columnId);
@@ -215,11 +233,11 @@ final class TableAnalyzer {
             }
             fields.add(new Field(name, field.value(), field.isHidden()));
         });
-        return createSource(current, fields, view.getOriginalName(relation.name()), reference.alias());
+        return fields;
     }
 
     Relation resolveRelation(gangway.sql.syntax.ObjectName name) {
-        ViewDefinition view = scope.view();
+        ViewDefinition view = scope.isInView() ? scope.view() : null;
         Relation relation =
                 findRelation(name, writtenName -> view == null ? writtenName : view.findStrongDependency(writtenName));
         if (relation == null) {
@@ -288,6 +306,7 @@ final class TableAnalyzer {
     AnalyzedQuery analyzeView(ViewDefinition view) {
         int convertedColumnCount = context.convertedColumnCount;
         AnalyzedQuery result;
+        context.limits.countText(view.querySql());
         context.viewDepth++;
         try {
             // DDL and pg_get_viewdef analyze a view without reading it.

@@ -3,6 +3,7 @@ package gangway.sql.analysis;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
@@ -49,19 +50,29 @@ final class ViewFormatter {
 
     /** {@code fields} are the result columns of the view's query. */
     String formatQuery(List<Field> fields) {
+        return applyColumnNames(formatText(), fields);
+    }
+
+    /** Like {@link #formatQuery}, where the names of the result columns do not matter. */
+    String formatText() {
         references.getRegclassRelations(view).forEach((position, relation) -> {
             QualifiedName name = relation.name();
             String prefix = isVisible.test(name) ? "" : quoter.apply(name.schema()) + ".";
             editor.replaceString(position, prefix + quoter.apply(name.name()));
         });
-        references
-                .getRequiredAliases(view)
-                .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
+        if (view.function() == null) {
+            references
+                    .getRequiredAliases(view)
+                    .forEach(alias -> editor.insertColumnAlias(alias.lastPosition(), alias.name()));
+        }
         for (ReferenceRecorder.FunctionUse use : references.getFunctionUses(view)) {
             QualifiedName signature = use.function().name();
             String prefix = isVisible.test(signature) ? "" : quoter.apply(signature.schema()) + ".";
             editor.replaceName(
-                    use.writtenName(), prefix + quoter.apply(use.writtenName().getName()));
+                    use.writtenName(),
+                    prefix
+                            + quoter.apply(FunctionHeader.removeParameterTypes(signature)
+                                    .name()));
         }
         references.getTableReads(view).forEach(this::replaceTable);
         // An expansion needs all aliases, and overwrites the replacement of its qualifier.
@@ -69,7 +80,7 @@ final class ViewFormatter {
                 .filter(read -> references.readsWholeRow(read) && findSelectList(read) != null)
                 .flatMap(read -> references.getStarExpansions(read).stream())
                 .forEach(expansion -> editor.replaceStar(expansion.star(), formatColumns(expansion.namespace())));
-        return applyColumnNames(editor.buildText(), fields);
+        return editor.buildText();
     }
 
     /** Wraps {@code sql} in a query with the view's column names if its own may differ. */

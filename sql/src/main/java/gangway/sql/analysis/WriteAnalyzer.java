@@ -384,6 +384,7 @@ final class WriteAnalyzer {
         if (column.defaultSql() == null) {
             return new Constant(null, column.type());
         }
+        context.limits.countText(column.defaultSql());
         ExpressionAnalyzer expressions = new ExpressionAnalyzer(context, scope);
         return assignValue(expressions.analyzeExpression(SqlParser.parseExpression(column.defaultSql())), column);
     }

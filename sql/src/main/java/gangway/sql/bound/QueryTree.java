@@ -51,6 +51,22 @@ public sealed interface QueryTree {
                     false,
                     List.of());
         }
+
+        public Select withWhere(Expression newWhere) {
+            return new Select(
+                    level,
+                    from,
+                    newWhere,
+                    grouping,
+                    having,
+                    qualify,
+                    windowKeys,
+                    targets,
+                    resultCount,
+                    orderBy,
+                    isDistinct,
+                    distinctOn);
+        }
     }
 
     /** The grouping of a block, whose later clauses read no input column outside an aggregate. {@code sets} has indexes of {@code keys}. */

@@ -1,5 +1,6 @@
 package gangway.sql.bound;
 
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
@@ -14,11 +15,14 @@ public final class SizeLimits {
     public static final long BYTES_PER_NODE = 100;
 
     private static final int MAX_EXPRESSION_COUNT = 5_000_000;
+    private static final int MAX_TEXT_LENGTH = 64 << 20;
     private static final int MAX_QUERY_COUNT = 10_000;
     private static final int MAX_QUERY_DEPTH = 200;
     private static final int RESERVATION_NODE_COUNT = 10_000;
+    private static final int CHARACTERS_PER_NODE = 32;
 
     private int expressionCount;
+    private int textLength;
     private int columnCount;
     private int reservedNodeCount;
     private int queryCount;
@@ -28,6 +32,14 @@ public final class SizeLimits {
         Checkpoints.passCheckpoint();
         expressionCount += count;
         checkLimit(expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+    }
+
+    /** Counts one more analysis of the stored text {@code sql}. Each has its own copy of the literals, which the plan copies again. */
+    public void countText(String sql) {
+        textLength += sql.length();
+        checkLimit(textLength, MAX_TEXT_LENGTH, "characters of stored SQL");
+        countExpressions(sql.length() / CHARACTERS_PER_NODE);
+        reserveMemory();
     }
 
     /** Counts one more use of {@code values}. Nested repetition multiplies the size of the tree. */
@@ -51,11 +63,15 @@ public final class SizeLimits {
         checkLimit(++queryDepth, MAX_QUERY_DEPTH, "levels of nested queries");
         T result = builder.get();
         queryDepth--;
+        reserveMemory();
+        return result;
+    }
+
+    private void reserveMemory() {
         if (getNodeCount() > reservedNodeCount + RESERVATION_NODE_COUNT) {
             Checkpoints.reserveMemory(BYTES_PER_NODE * (getNodeCount() - reservedNodeCount));
             reservedNodeCount = getNodeCount();
         }
-        return result;
     }
 
     /** Starts the counts of the next pass, whose nodes replace those of this one and so need no further memory at first. */
@@ -66,7 +82,9 @@ public final class SizeLimits {
     }
 
     private static int countNodes(Expression expression) {
-        int nodeCount = 1;
+        int nodeCount = expression instanceof Expression.Constant(String text, DataType _)
+                ? 1 + text.length() / CHARACTERS_PER_NODE
+                : 1;
         for (Expression child : Expressions.getChildren(expression)) {
             nodeCount += countNodes(child);
         }

@@ -127,7 +127,7 @@ final class FunctionStatementParser {
             querySql = tokens.parseString();
             hasStringBody = true;
         } else if (querySql == null && tokens.accept("return")) {
-            querySql = "SELECT " + tokens.captureText(expressions::parseExpression);
+            querySql = FunctionHeader.RETURN_PREFIX + tokens.captureText(expressions::parseExpression);
         } else if (tokens.isAtAny("immutable", "stable", "volatile")) {
             volatility = FunctionHeader.Volatility.valueOf(
                     Ascii.toUpperCase(tokens.next().value()));

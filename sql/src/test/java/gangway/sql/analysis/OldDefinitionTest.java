@@ -3,6 +3,7 @@ package gangway.sql.analysis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
@@ -13,6 +14,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.FunctionHeader;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -25,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,13 @@ final class OldDefinitionTest implements RelationResolver {
     @Override
     public @Nullable Relation findRelation(QualifiedName name) {
         return relations.get(name);
+    }
+
+    @Override
+    public List<ViewDefinition> listFunctions(QualifiedName name) {
+        return relations.get(FunctionHeader.formatSignature(name, List.of())) instanceof ViewDefinition function
+                ? List.of(function)
+                : List.of();
     }
 
     @ParameterizedTest
@@ -126,6 +136,76 @@ final class OldDefinitionTest implements RelationResolver {
             assertRefused(sql, "the default of column \"at\" without the value of its time literal");
         }
         assertThatCode(() -> analyzeSql("INSERT INTO t (at) VALUES ('now')")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesAReturnBodyWithAnUnboundTimeLiteral() {
+        addFunction("shift", "SELECT 1", FunctionHeader.Result.VALUE, DataType.INTEGER);
+        addFunction(
+                "unbound",
+                "SELECT date '2020-01-01' + shift() < '01/02/2020'",
+                FunctionHeader.Result.VALUE,
+                DataType.BOOLEAN);
+        addFunction("fixed", "SELECT now() > '2020-01-01 00:00Z'", FunctionHeader.Result.VALUE, DataType.BOOLEAN);
+        addFunction("string_body", " SELECT now() > '2020-01-01' ", FunctionHeader.Result.VALUE, DataType.BOOLEAN);
+
+        assertRefused("SELECT unbound()", "function a.unbound() without the value of its time literal");
+        assertThatCode(() -> analyzeSql("SELECT fixed(), string_body()")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesAFunctionWhoseTableHasOtherColumns() {
+        addFunction("list_rows", "SELECT * FROM t", FunctionHeader.Result.TABLE, DataType.DATE, DataType.DATE);
+        addTable(
+                "a.t",
+                List.of(
+                        new ColumnDefinition(0, "c0", DataType.DATE, true),
+                        new ColumnDefinition(1, "c1", DataType.DATE, true)));
+        assertThatCode(() -> analyzeSql("SELECT * FROM list_rows()")).doesNotThrowAnyException();
+
+        addTable(
+                "a.t",
+                List.of(
+                        new ColumnDefinition(1, "c1", DataType.DATE, true),
+                        new ColumnDefinition(2, "c2", DataType.DATE, true)));
+        assertRefused("SELECT * FROM list_rows()", "no longer has the position or type");
+
+        addTable(
+                "a.t",
+                List.of(
+                        new ColumnDefinition(0, "c0", DataType.DATE, true),
+                        new ColumnDefinition(2, "c1", DataType.TIMESTAMP, true)));
+        assertRefused("SELECT * FROM list_rows()", "no longer has the position or type");
+    }
+
+    @Test
+    void limitsTheStoredTextThatOneStatementExpands() {
+        String literal = "'" + "a".repeat(1 << 20) + "'";
+        addFunction(
+                "get_length", "SELECT length(%s)".formatted(literal), FunctionHeader.Result.VALUE, DataType.INTEGER);
+        addView("a.v", "SELECT " + literal, "a", "a.t");
+        addTable("a.t", List.of(new ColumnDefinition(0, "note", DataType.TEXT, true).withDefault(literal)));
+
+        assertThatCode(() -> analyzeSql("SELECT get_length() + get_length()")).doesNotThrowAnyException();
+        for (String sql : List.of(
+                "SELECT 1" + ", get_length()".repeat(100),
+                "SELECT 1" + ", EXISTS (TABLE v)".repeat(100),
+                "INSERT INTO t VALUES (DEFAULT)" + ", (DEFAULT)".repeat(100))) {
+            assertThatThrownBy(() -> analyzeSql(sql)).hasMessageContaining("characters of stored SQL");
+        }
+    }
+
+    /** Adds a function of cluster version 1 without parameters, whose path is {@code a} and whose columns are {@code c0} and so on. */
+    private void addFunction(String name, String sql, FunctionHeader.Result result, DataType... types) {
+        QualifiedName signature = new QualifiedName("a", name + "()");
+        List<ColumnDefinition> columns = IntStream.range(0, types.length)
+                .mapToObj(index -> new ColumnDefinition(index, "c" + index, types[index], true))
+                .toList();
+        relations.put(
+                signature,
+                new ViewDefinition(1000 + relations.size(), signature, columns, sql, List.of("a"), List.of())
+                        .withFunction(new FunctionHeader(
+                                List.of(), result, false, false, FunctionHeader.Volatility.VOLATILE, null)));
     }
 
     @Test
