@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.coordinator.pgcatalog.Oids;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -83,12 +84,17 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
                 table.sequences()));
     }
 
-    void createUniqueIndex(TableDefinition table, SchemaStatement.CreateIndex index) {
+    void createIndex(TableDefinition table, SchemaStatement.CreateIndex index) {
         if (index.ifNotExists()
                 && index.name() != null
                 && ConstraintDefinitions.findConstraint(table, index.name()) != null) {
-            session.sendNotice("relation \"%s\" already exists, skipping".formatted(index.name()));
-        } else {
+            session.sendNotice("relation \"%s\" already exists, skipping".formatted(index.name())); } else if (!index.isUnique()) {
+if (!Oids.INDEX_METHODS.containsKey(index.method())) {
+ throw new SqlException(SqlState.UNDEFINED_OBJECT, "access method \"%s\" does not exist".formatted(index.method()));
+}
+List<Integer> columnIds = index.columnNames().stream().map(name -> table.columns().get(CatalogView.requireColumnIndex(table, name)).id()).toList();
+replaceTable(ConstraintDefinitions.addConstraint(table, new TableConstraint.Index("", columnIds, index.method()), index.name()));
+} else {
             addConstraint(
                     table,
                     new SchemaStatement.Constraint(
@@ -102,14 +108,12 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
         }
     }
 
-    /** Drops the unique index {@code name}, and returns false if there is none. */
+    /** Drops the index {@code name}, and returns false if there is none. */
     boolean tryDropIndex(ObjectName name) {
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.searchTable(
                 name,
-                candidate -> ConstraintDefinitions.findConstraint(candidate, name.getName())
-                                instanceof TableConstraint.Key key
-                        && key.kind() == TableConstraint.KeyKind.UNIQUE_INDEX);
+                candidate -> TableConstraint.isDeclaredAsIndex(ConstraintDefinitions.findConstraint(candidate, name.getName())));
         if (table != null) {
             view.getAccess().requireOwner(table);
             dropConstraint(table, new AlterAction.DropConstraint(name.getName(), /* ifExists= */ false));

@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -126,9 +127,10 @@ public final class SchemaStatements {
         TableDefinition table = view.requireTable(statement.table());
         view.getAccess().requireOwner(table);
         statement.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
-        if (statement.isUnique()) {
-            new ConstraintEditor(session, queries).createUniqueIndex(table, statement);
-        } else {
+        // dbt refreshes a materialized view only if the catalog lists all indexes of its model.
+boolean isListed = view.getCatalog().findMaterializedQuery(table) != null && statement.hasOnlyColumns() && ClusterVersion.isActive(2);
+if (statement.isUnique() || isListed) { new ConstraintEditor(session, queries).createIndex(table, statement); }
+if (!statement.isUnique()) {
             session.sendNotice("no index is created, because every column has a zone map");
         }
         return "CREATE INDEX";

@@ -50,7 +50,7 @@ public final class CatalogFunctions {
                 () -> ConstraintRows.listEntries(objects, objects.listRelations()),
                 ConstraintRows.ConstraintEntry::getOid);
         keysByIndexOid = createIndex(
-                () -> constraintsByOid.get().values().stream().filter(ConstraintRows.ConstraintEntry::isKey),
+                () -> constraintsByOid.get().values().stream().filter(ConstraintRows.ConstraintEntry::isIndex),
                 ConstraintRows.ConstraintEntry::getIndexOid);
         schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
         rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);

@@ -32,23 +32,25 @@ final class ConstraintRows {
             return Oids.getNamedPartOid(owner.oid(), "constraint", constraint.name());
         }
 
-        /** Returns 0 unless this is a key. */
-        int getIndexOid() {
-            return isKey() ? Oids.getNamedPartOid(owner.oid(), "index", constraint.name()) : 0;
+        /** Returns 0 unless this appears as an index. */ int getIndexOid() { return isIndex() ? Oids.getNamedPartOid(owner.oid(), "index", constraint.name()) : 0;
         }
 
         boolean isKey() {
             return constraint instanceof TableConstraint.Key;
         }
 
-        private boolean hasKind(TableConstraint.KeyKind kind) {
+        boolean isIndex() { return isKey() || constraint instanceof TableConstraint.Index; }
+
+private String getIndexMethod() { return constraint instanceof TableConstraint.Index index ? index.method() : "btree"; }
+
+private boolean hasKind(TableConstraint.KeyKind kind) {
             return constraint instanceof TableConstraint.Key key && key.kind() == kind;
         }
 
         private String getType() {
             return switch (constraint) {
                 case TableConstraint.Key _ -> hasKind(TableConstraint.KeyKind.PRIMARY_KEY) ? "PRIMARY KEY" : "UNIQUE";
-                case TableConstraint.Check _ -> "CHECK";
+                case TableConstraint.Check _ -> "CHECK"; case TableConstraint.Index _ -> "INDEX";
                 case TableConstraint.ForeignKey _ -> "FOREIGN KEY";
             };
         }
@@ -75,12 +77,10 @@ final class ConstraintRows {
                         ? ""
                         : formatColumns(table, List.of(columnIds.get(columnNumber - 1)));
             }
-            return "CREATE UNIQUE INDEX %s ON %s.%s USING btree (%s)"
-                    .formatted(
+            return "CREATE %sINDEX %s ON %s.%s USING %s (%s)".formatted(isKey() ? "UNIQUE " : "",
                             Identifiers.quoteIfNeeded(constraint.name()),
                             Identifiers.quoteIfNeeded(owner.getSchema()),
-                            Identifiers.quoteIfNeeded(owner.getName()),
-                            formatColumns(table, columnIds));
+                            Identifiers.quoteIfNeeded(owner.getName()), getIndexMethod(), formatColumns(table, columnIds));
         }
     }
 
@@ -117,7 +117,7 @@ final class ConstraintRows {
 
     static Stream<CatalogRow> listConstraints(CatalogObjects objects) {
         return listEntries(objects, objects.listRelations("conrelid"))
-                .filter(entry -> !entry.hasKind(TableConstraint.KeyKind.UNIQUE_INDEX))
+                .filter(entry -> !TableConstraint.isDeclaredAsIndex(entry.constraint()))
                 .map(entry -> {
                     TableConstraint constraint = entry.constraint();
                     CatalogRow row = new CatalogRow()
@@ -160,7 +160,7 @@ final class ConstraintRows {
                         .set(
                                 "relowner",
                                 Oids.getRoleOid(entry.owner().attributes().owner()))
-                        .set("relam", Oids.INDEX_METHOD)
+                        .set("relam", Oids.INDEX_METHODS.get(entry.getIndexMethod()))
                         .set("relpersistence", entry.owner().isTemporary() ? "t" : "p")
                         .set("relkind", "i")
                         .set("relnatts", entry.constraint().columnIds().size())
@@ -176,10 +176,10 @@ final class ConstraintRows {
                         .set("indrelid", entry.owner().oid())
                         .set("indnatts", entry.constraint().columnIds().size())
                         .set("indnkeyatts", entry.constraint().columnIds().size())
-                        .set("indisunique", true)
+                        .set("indisunique", entry.isKey())
                         .set("indisprimary", entry.hasKind(TableConstraint.KeyKind.PRIMARY_KEY))
                         .set("indimmediate", true)
-                        .set("indisvalid", entry.constraint().isEnforced())
+                        .set("indisvalid", !entry.isKey() || entry.constraint().isEnforced())
                         .set("indisready", true)
                         .set("indislive", true)
                         .set(
@@ -258,7 +258,11 @@ final class ConstraintRows {
                         : Stream.empty());
     }
 
-    /** Returns how many constraints of {@code relation} are of {@code type}. */
+    static boolean hasIndex(Relation relation) {
+return countConstraints(relation, TableConstraint.Key.class) + countConstraints(relation, TableConstraint.Index.class) > 0;
+}
+
+/** Returns how many constraints of {@code relation} are of {@code type}. */
     static int countConstraints(Relation relation, Class<? extends TableConstraint> type) {
         return relation instanceof TableDefinition table
                 ? Iterables.size(Iterables.filter(table.constraints(), type))
@@ -266,12 +270,12 @@ final class ConstraintRows {
     }
 
     private static Stream<ConstraintEntry> listKeys(CatalogObjects objects, Stream<RelationEntry> relations) {
-        return listEntries(objects, relations).filter(ConstraintEntry::isKey);
+        return listEntries(objects, relations).filter(ConstraintEntry::isIndex);
     }
 
     private static Stream<ConstraintEntry> listVisibleEntries(CatalogObjects objects) {
         return listEntries(objects, objects.listRelations())
-                .filter(entry -> entry.owner().isReadable() && !entry.hasKind(TableConstraint.KeyKind.UNIQUE_INDEX));
+                .filter(entry -> entry.owner().isReadable() && !TableConstraint.isDeclaredAsIndex(entry.constraint()));
     }
 
     private static @Nullable String findReferencedKeyName(ConstraintEntry entry) {

@@ -78,7 +78,7 @@ final class RelationRows {
                         .set("relnatts", entry.relation().columns().size())
                         .set(
                                 "relhasindex",
-                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.Key.class) > 0)
+                                ConstraintRows.hasIndex(entry.relation()))
                         .set(
                                 "relchecks",
                                 ConstraintRows.countConstraints(entry.relation(), TableConstraint.Check.class))
@@ -255,7 +255,7 @@ final class RelationRows {
                         .set("tableowner", entry.attributes().owner())
                         .set(
                                 "hasindexes",
-                                ConstraintRows.countConstraints(entry.relation(), TableConstraint.Key.class) > 0)
+                                ConstraintRows.hasIndex(entry.relation()))
                         .set("hasrules", false)
                         .set("hastriggers", false)
                         .set("rowsecurity", false));

@@ -111,15 +111,9 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listAccessMethods() {
-        return Stream.of(
-                new CatalogRow()
-                        .set("oid", Oids.ACCESS_METHOD)
+        return Stream.concat(Stream.of( new CatalogRow() .set("oid", Oids.ACCESS_METHOD)
                         .set("amname", Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue())
-                        .set("amtype", "t"),
-                new CatalogRow()
-                        .set("oid", Oids.INDEX_METHOD)
-                        .set("amname", "btree")
-                        .set("amtype", "i"));
+                        .set("amtype", "t")), Oids.INDEX_METHODS.entrySet().stream().map(method -> new CatalogRow().set("oid", method.getValue()).set("amname", method.getKey()).set("amtype", "i")));
     }
 
     static Stream<CatalogRow> listCollations() {

@@ -103,7 +103,8 @@ public record AnalyzedQuery(
                 view.requireWritable(target.table());
             }
         }
-        view.requirePopulated(prepared.getReadRelations(), prepared::readsOnlyPastOf);
+        // ANALYZE and the check of a new key read an unpopulated materialized view as an empty table.
+if (purpose != Purpose.MAINTENANCE || target != null) { view.requirePopulated(prepared.getReadRelations(), prepared::readsOnlyPastOf); }
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
         }

@@ -1,6 +1,8 @@
 package gangway.plan.catalog;
 
+import gangway.columnar.SinceVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A named rule about the rows of a table. One that is not enforced only documents them, and no plan relies on it. */
 public sealed interface TableConstraint {
@@ -11,6 +13,11 @@ public sealed interface TableConstraint {
     boolean isEnforced();
 
     TableConstraint copyWith(String newName, List<Integer> newColumnIds);
+
+    /** Returns whether {@code CREATE INDEX} has declared {@code constraint}. */
+    static boolean isDeclaredAsIndex(@Nullable TableConstraint constraint) {
+        return constraint instanceof Index || (constraint instanceof Key key && key.kind() == KeyKind.UNIQUE_INDEX);
+    }
 
     /** The statement that declared a {@link Key}. */
     enum KeyKind {
@@ -46,6 +53,20 @@ public sealed interface TableConstraint {
         @Override
         public ForeignKey copyWith(String newName, List<Integer> newColumnIds) {
             return new ForeignKey(newName, newColumnIds, referencedTableId, referencedColumnIds);
+        }
+    }
+
+    /** An index of a materialized view that is not unique. Only the system catalogs use it. {@code method} is a name such as {@code btree}. */
+    @SinceVersion(2)
+    record Index(String name, List<Integer> columnIds, String method) implements TableConstraint {
+        @Override
+        public boolean isEnforced() {
+            return false;
+        }
+
+        @Override
+        public Index copyWith(String newName, List<Integer> newColumnIds) {
+            return new Index(newName, newColumnIds, method);
         }
     }
 }

@@ -271,11 +271,10 @@ final class SchemaStatementParser {
         String name = tokens.isAt("on") ? null : tokens.parseIdentifier();
         tokens.expect("on");
         ObjectName table = tokens.parseQualifiedName();
-        if (tokens.accept("using")) {
-            tokens.parseIdentifier();
-        }
-        List<String> columnNames = new ArrayList<>();
-        for (SqlExpression key : tokens.parseParenthesizedList(this::parseIndexKey)) {
+        String method = tokens.accept("using") ? tokens.parseIdentifier() : "btree";
+List<String> columnNames = new ArrayList<>();
+List<SqlExpression> keys = tokens.parseParenthesizedList(this::parseIndexKey);
+for (SqlExpression key : keys) {
             if (key instanceof SqlExpression.ColumnName column) {
                 columnNames.add(column.parts().getLast());
             } else if (isUnique) {
@@ -286,10 +285,11 @@ final class SchemaStatementParser {
             throw tokens.createUnsupported(
                     "a unique index with " + Ascii.toUpperCase(tokens.peek().value()));
         }
-        if (tokens.isAtAny("include", "with", "where")) {
+        boolean hasOnlyColumns = columnNames.size() == keys.size() && tokens.isAtStatementEnd();
+if (tokens.isAtAny("include", "with", "where")) {
             tokens.skipToStatementEnd(); // No index is built.
         }
-        return new CreateIndex(name, isUnique, ifNotExists, table, List.copyOf(columnNames));
+        return new CreateIndex(name, isUnique, ifNotExists, table, List.copyOf(columnNames), method, hasOnlyColumns);
     }
 
     private SqlExpression parseIndexKey() {
