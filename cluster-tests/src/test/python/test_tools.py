@@ -59,6 +59,10 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         CREATE FUNCTION list_lanes(text) RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT id FROM lanes WHERE "Origin" = $1';
         REVOKE EXECUTE ON FUNCTION list_lanes(text) FROM PUBLIC;
         CREATE MATERIALIZED VIEW gross_rates AS SELECT id, add_tax(rate) FROM lanes DISTRIBUTED BY (id);
+        CREATE MATERIALIZED VIEW lane_ids AS SELECT id FROM lanes DISTRIBUTED BY (id);
+        CREATE INDEX by_id ON lane_ids USING hash (id);
+        CREATE FUNCTION all_ports() RETURNS SETOF ports LANGUAGE sql AS 'TABLE ports';
+        CREATE FUNCTION count_cheap_lanes() RETURNS numeric RETURN (SELECT add_tax(count(*)) FROM cheap_lanes);
         GRANT SELECT ON lanes TO PUBLIC
     """)
     dump = dump_schema()
@@ -74,6 +78,9 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
         "percent numeric DEFAULT 19",
         "list_lanes(text) FROM PUBLIC",
         f"MATERIALIZED VIEW {schema}.gross_rates",
+        f"INDEX by_id ON {schema}.lane_ids USING hash",
+        f"RETURNS SETOF {schema}.ports",
+        f"RETURN (SELECT {schema}.add_tax(count(*)) FROM {schema}.cheap_lanes)",
     ]:
         assert text in dump
 

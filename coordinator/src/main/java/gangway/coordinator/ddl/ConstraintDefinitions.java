@@ -153,7 +153,8 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
         TableDefinition result = table;
         for (TableConstraint constraint : source.constraints()) {
             boolean isKey = constraint instanceof TableConstraint.Key;
-            if ((isKey || constraint instanceof TableConstraint.Check) && includedProperties.contains(isKey ? "indexes" : "constraints")) {
+            if ((isKey || constraint instanceof TableConstraint.Check)
+                    && includedProperties.contains(isKey ? "indexes" : "constraints")) {
                 result = addConstraint(
                         result,
                         constraint.copyWith("", resolveColumns(table, getColumnNames(source, constraint.columnIds()))),
@@ -348,7 +349,8 @@ record ConstraintDefinitions(SessionState session, SessionValues sessionValues) 
                                 ? "pkey"
                                 : columns + (key.kind() == TableConstraint.KeyKind.UNIQUE ? "_key" : "_idx");
                     case TableConstraint.Check check -> check.columnIds().size() == 1 ? columns + "_check" : "check";
-                    case TableConstraint.ForeignKey _ -> columns + "_fkey"; case TableConstraint.Index _ -> columns + "_idx";
+                    case TableConstraint.ForeignKey _ -> columns + "_fkey";
+                    case TableConstraint.Index _ -> columns + "_idx";
                 };
         return chooseFreeName(name, candidate -> findConstraint(table, candidate) != null);
     }

@@ -1,6 +1,5 @@
 package gangway.coordinator.ddl;
 
-import gangway.coordinator.pgcatalog.Oids;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -12,6 +11,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.LayoutRules;
 import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.pgcatalog.Oids;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
@@ -88,13 +88,20 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
         if (index.ifNotExists()
                 && index.name() != null
                 && ConstraintDefinitions.findConstraint(table, index.name()) != null) {
-            session.sendNotice("relation \"%s\" already exists, skipping".formatted(index.name())); } else if (!index.isUnique()) {
-if (!Oids.INDEX_METHODS.containsKey(index.method())) {
- throw new SqlException(SqlState.UNDEFINED_OBJECT, "access method \"%s\" does not exist".formatted(index.method()));
-}
-List<Integer> columnIds = index.columnNames().stream().map(name -> table.columns().get(CatalogView.requireColumnIndex(table, name)).id()).toList();
-replaceTable(ConstraintDefinitions.addConstraint(table, new TableConstraint.Index("", columnIds, index.method()), index.name()));
-} else {
+            session.sendNotice("relation \"%s\" already exists, skipping".formatted(index.name()));
+        } else if (!index.isUnique()) {
+            if (!Oids.INDEX_METHODS.containsKey(index.method())) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_OBJECT, "access method \"%s\" does not exist".formatted(index.method()));
+            }
+            List<Integer> columnIds = index.columnNames().stream()
+                    .map(name -> table.columns()
+                            .get(CatalogView.requireColumnIndex(table, name))
+                            .id())
+                    .toList();
+            replaceTable(ConstraintDefinitions.addConstraint(
+                    table, new TableConstraint.Index("", columnIds, index.method()), index.name()));
+        } else {
             addConstraint(
                     table,
                     new SchemaStatement.Constraint(
@@ -113,7 +120,8 @@ replaceTable(ConstraintDefinitions.addConstraint(table, new TableConstraint.Inde
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.searchTable(
                 name,
-                candidate -> TableConstraint.isDeclaredAsIndex(ConstraintDefinitions.findConstraint(candidate, name.getName())));
+                candidate -> TableConstraint.isDeclaredAsIndex(
+                        ConstraintDefinitions.findConstraint(candidate, name.getName())));
         if (table != null) {
             view.getAccess().requireOwner(table);
             dropConstraint(table, new AlterAction.DropConstraint(name.getName(), /* ifExists= */ false));

@@ -1,12 +1,12 @@
 package gangway.coordinator.ddl;
 
-import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -128,9 +128,13 @@ public final class SchemaStatements {
         view.getAccess().requireOwner(table);
         statement.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
         // dbt refreshes a materialized view only if the catalog lists all indexes of its model.
-boolean isListed = view.getCatalog().findMaterializedQuery(table) != null && statement.hasOnlyColumns() && ClusterVersion.isActive(2);
-if (statement.isUnique() || isListed) { new ConstraintEditor(session, queries).createIndex(table, statement); }
-if (!statement.isUnique()) {
+        boolean isListed = view.getCatalog().findMaterializedQuery(table) != null
+                && statement.hasOnlyColumns()
+                && ClusterVersion.isActive(2);
+        if (statement.isUnique() || isListed) {
+            new ConstraintEditor(session, queries).createIndex(table, statement);
+        }
+        if (!statement.isUnique()) {
             session.sendNotice("no index is created, because every column has a zone map");
         }
         return "CREATE INDEX";

@@ -32,25 +32,32 @@ final class ConstraintRows {
             return Oids.getNamedPartOid(owner.oid(), "constraint", constraint.name());
         }
 
-        /** Returns 0 unless this appears as an index. */ int getIndexOid() { return isIndex() ? Oids.getNamedPartOid(owner.oid(), "index", constraint.name()) : 0;
+        /** Returns 0 unless this appears as an index. */
+        int getIndexOid() {
+            return isIndex() ? Oids.getNamedPartOid(owner.oid(), "index", constraint.name()) : 0;
         }
 
         boolean isKey() {
             return constraint instanceof TableConstraint.Key;
         }
 
-        boolean isIndex() { return isKey() || constraint instanceof TableConstraint.Index; }
+        boolean isIndex() {
+            return isKey() || constraint instanceof TableConstraint.Index;
+        }
 
-private String getIndexMethod() { return constraint instanceof TableConstraint.Index index ? index.method() : "btree"; }
+        private String getIndexMethod() {
+            return constraint instanceof TableConstraint.Index index ? index.method() : "btree";
+        }
 
-private boolean hasKind(TableConstraint.KeyKind kind) {
+        private boolean hasKind(TableConstraint.KeyKind kind) {
             return constraint instanceof TableConstraint.Key key && key.kind() == kind;
         }
 
         private String getType() {
             return switch (constraint) {
                 case TableConstraint.Key _ -> hasKind(TableConstraint.KeyKind.PRIMARY_KEY) ? "PRIMARY KEY" : "UNIQUE";
-                case TableConstraint.Check _ -> "CHECK"; case TableConstraint.Index _ -> "INDEX";
+                case TableConstraint.Check _ -> "CHECK";
+                case TableConstraint.Index _ -> "INDEX";
                 case TableConstraint.ForeignKey _ -> "FOREIGN KEY";
             };
         }
@@ -77,10 +84,14 @@ private boolean hasKind(TableConstraint.KeyKind kind) {
                         ? ""
                         : formatColumns(table, List.of(columnIds.get(columnNumber - 1)));
             }
-            return "CREATE %sINDEX %s ON %s.%s USING %s (%s)".formatted(isKey() ? "UNIQUE " : "",
+            return "CREATE %sINDEX %s ON %s.%s USING %s (%s)"
+                    .formatted(
+                            isKey() ? "UNIQUE " : "",
                             Identifiers.quoteIfNeeded(constraint.name()),
                             Identifiers.quoteIfNeeded(owner.getSchema()),
-                            Identifiers.quoteIfNeeded(owner.getName()), getIndexMethod(), formatColumns(table, columnIds));
+                            Identifiers.quoteIfNeeded(owner.getName()),
+                            getIndexMethod(),
+                            formatColumns(table, columnIds));
         }
     }
 
@@ -259,10 +270,12 @@ private boolean hasKind(TableConstraint.KeyKind kind) {
     }
 
     static boolean hasIndex(Relation relation) {
-return countConstraints(relation, TableConstraint.Key.class) + countConstraints(relation, TableConstraint.Index.class) > 0;
-}
+        return countConstraints(relation, TableConstraint.Key.class)
+                        + countConstraints(relation, TableConstraint.Index.class)
+                > 0;
+    }
 
-/** Returns how many constraints of {@code relation} are of {@code type}. */
+    /** Returns how many constraints of {@code relation} are of {@code type}. */
     static int countConstraints(Relation relation, Class<? extends TableConstraint> type) {
         return relation instanceof TableDefinition table
                 ? Iterables.size(Iterables.filter(table.constraints(), type))

@@ -46,9 +46,10 @@ public final class Oids {
             3456);
 
     /** By name, the identifiers of PostgreSQL's index access methods. */
-public static final ImmutableMap<String, Integer> INDEX_METHODS = ImmutableMap.of("btree", INDEX_METHOD, "hash", 405, "gist", 783, "gin", 2742, "brin", 3580, "spgist", 4000);
+    public static final ImmutableMap<String, Integer> INDEX_METHODS =
+            ImmutableMap.of("btree", INDEX_METHOD, "hash", 405, "gist", 783, "gin", 2742, "brin", 3580, "spgist", 4000);
 
-private Oids() {}
+    private Oids() {}
 
     /**
      * Packs both halves of the id, after the bit count of the upper one, because hashes would collide in one of eleven

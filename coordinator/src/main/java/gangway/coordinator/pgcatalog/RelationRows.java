@@ -76,9 +76,7 @@ final class RelationRows {
                         .set("relpersistence", entry.isTemporary() ? "t" : "p")
                         .set("relkind", entry.isTable() ? "r" : entry.isView() ? "v" : "m")
                         .set("relnatts", entry.relation().columns().size())
-                        .set(
-                                "relhasindex",
-                                ConstraintRows.hasIndex(entry.relation()))
+                        .set("relhasindex", ConstraintRows.hasIndex(entry.relation()))
                         .set(
                                 "relchecks",
                                 ConstraintRows.countConstraints(entry.relation(), TableConstraint.Check.class))
@@ -253,9 +251,7 @@ final class RelationRows {
                         .set("schemaname", entry.getSchema())
                         .set("tablename", entry.getName())
                         .set("tableowner", entry.attributes().owner())
-                        .set(
-                                "hasindexes",
-                                ConstraintRows.hasIndex(entry.relation()))
+                        .set("hasindexes", ConstraintRows.hasIndex(entry.relation()))
                         .set("hasrules", false)
                         .set("hastriggers", false)
                         .set("rowsecurity", false));

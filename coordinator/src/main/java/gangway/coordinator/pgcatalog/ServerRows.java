@@ -111,9 +111,16 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listAccessMethods() {
-        return Stream.concat(Stream.of( new CatalogRow() .set("oid", Oids.ACCESS_METHOD)
+        return Stream.concat(
+                Stream.of(new CatalogRow()
+                        .set("oid", Oids.ACCESS_METHOD)
                         .set("amname", Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue())
-                        .set("amtype", "t")), Oids.INDEX_METHODS.entrySet().stream().map(method -> new CatalogRow().set("oid", method.getValue()).set("amname", method.getKey()).set("amtype", "i")));
+                        .set("amtype", "t")),
+                Oids.INDEX_METHODS.entrySet().stream()
+                        .map(method -> new CatalogRow()
+                                .set("oid", method.getValue())
+                                .set("amname", method.getKey())
+                                .set("amtype", "i")));
     }
 
     static Stream<CatalogRow> listCollations() {

@@ -104,7 +104,9 @@ public record AnalyzedQuery(
             }
         }
         // ANALYZE and the check of a new key read an unpopulated materialized view as an empty table.
-if (purpose != Purpose.MAINTENANCE || target != null) { view.requirePopulated(prepared.getReadRelations(), prepared::readsOnlyPastOf); }
+        if (purpose != Purpose.MAINTENANCE || target != null) {
+            view.requirePopulated(prepared.getReadRelations(), prepared::readsOnlyPastOf);
+        }
         if (target != null && needsPrivileges.test(target.table())) {
             listActionPrivileges().forEach(privilege -> access.requirePrivilege(target.table(), privilege));
         }

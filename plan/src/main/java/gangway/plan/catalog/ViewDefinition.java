@@ -107,9 +107,8 @@ public record ViewDefinition(
 
     /** Returns whether {@code other} has each relation that this query reads, with the same original names. */
     public boolean hasSameBindings(ViewDefinition other) {
-        return listReadDependencies().stream().allMatch(dependency -> {
-            int index = dependencies.indexOf(dependency);
-            int otherIndex = other.dependencies.indexOf(dependency);
+        return IntStream.range(0, dependencies.size()).filter(this::isRead).allMatch(index -> {
+            int otherIndex = other.dependencies.indexOf(dependencies.get(index));
             return otherIndex >= 0
                     && originalNames.get(index).equals(other.originalNames.get(otherIndex))
                     && (originalColumnNames.isEmpty()

@@ -91,7 +91,7 @@ final class TableAnalyzer {
     private Source readName(FromItem.TableReference reference) {
         for (QualifiedName name : listCandidateNames(reference.name())) {
             Relation present = context.relations.apply(name);
-            BoundPastTable past = findPastTable(name);
+            BoundPastTable past = findPastTable(name, null);
             if (past != null) {
                 if (present instanceof TableDefinition table && table.id() == past.tableId()) {
                     context.readRelations.add(present);
@@ -158,13 +158,13 @@ final class TableAnalyzer {
         return fieldsById;
     }
 
-    private @Nullable BoundPastTable findPastTable(QualifiedName name) {
+    private @Nullable BoundPastTable findPastTable(QualifiedName name, @Nullable ViewDefinition reader) {
         RelationResolver resolver = context.pastRelations;
         if (resolver == null) {
             return null;
         }
         ReadPoint point = context.viewPoint != null ? context.viewPoint : resolver.findDefaultPoint();
-        BoundPastTable past = point == null ? null : resolver.findPastTable(name, point, scope.view());
+        BoundPastTable past = point == null ? null : resolver.findPastTable(name, point, reader);
         // A read under an earlier name needs the privileges of a read under the present one.
         if (past != null
                 && !past.definition().name().equals(name)
@@ -202,7 +202,7 @@ final class TableAnalyzer {
         if (!scope.isInView()) {
             context.readRelations.add(relation);
         }
-        BoundPastTable past = findPastTable(relation.name());
+        BoundPastTable past = findPastTable(relation.name(), view);
         RelationRows current = past == null ? expandRelation(relation) : scanWithAbsentColumns(past, relation);
         List<Expression> values = Field.getValues(current.fields());
         context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));

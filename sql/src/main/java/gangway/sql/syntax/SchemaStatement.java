@@ -35,7 +35,14 @@ public sealed interface SchemaStatement extends Statement {
     record CreateSchema(
             String name, boolean ifNotExists, @Nullable String owner) implements SchemaStatement {}
 
-    record CreateIndex( @Nullable String name, boolean isUnique, boolean ifNotExists, ObjectName table, List<String> columnNames, String method, boolean hasOnlyColumns)
+    record CreateIndex(
+            @Nullable String name,
+            boolean isUnique,
+            boolean ifNotExists,
+            ObjectName table,
+            List<String> columnNames,
+            String method,
+            boolean hasOnlyColumns)
             implements SchemaStatement {}
 
     record Drop(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean isCascade, boolean isPurge)

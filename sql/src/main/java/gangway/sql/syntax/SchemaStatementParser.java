@@ -272,9 +272,9 @@ final class SchemaStatementParser {
         tokens.expect("on");
         ObjectName table = tokens.parseQualifiedName();
         String method = tokens.accept("using") ? tokens.parseIdentifier() : "btree";
-List<String> columnNames = new ArrayList<>();
-List<SqlExpression> keys = tokens.parseParenthesizedList(this::parseIndexKey);
-for (SqlExpression key : keys) {
+        List<String> columnNames = new ArrayList<>();
+        List<SqlExpression> keys = tokens.parseParenthesizedList(this::parseIndexKey);
+        for (SqlExpression key : keys) {
             if (key instanceof SqlExpression.ColumnName column) {
                 columnNames.add(column.parts().getLast());
             } else if (isUnique) {
@@ -286,7 +286,7 @@ for (SqlExpression key : keys) {
                     "a unique index with " + Ascii.toUpperCase(tokens.peek().value()));
         }
         boolean hasOnlyColumns = columnNames.size() == keys.size() && tokens.isAtStatementEnd();
-if (tokens.isAtAny("include", "with", "where")) {
+        if (tokens.isAtAny("include", "with", "where")) {
             tokens.skipToStatementEnd(); // No index is built.
         }
         return new CreateIndex(name, isUnique, ifNotExists, table, List.copyOf(columnNames), method, hasOnlyColumns);
