@@ -1,4 +1,4 @@
-# WL4: HTTP ignores a user's default settings (not a bug)
+# WL4: HTTP ignored a user's default settings
 
 ## Found by
 
@@ -6,21 +6,24 @@ An independent test saw it once; a repetition confirmed it. 0.4.0 behaves the sa
 
 ## Symptom
 
-After `ALTER USER bob SET search_path = o`, `TABLE t` reads `o.t` on a connection and `public.t` over HTTP.
+After `ALTER USER bob SET search_path = o`, the same SQL read or wrote `o.t` on a connection and `public.t` over HTTP.
 
 ## Cause
 
-`ALTER USER ... SET` changes the defaults of new connections, as `settings.md` says. An HTTP statement has no connection.
+A submission had only the settings of its own fields.
 
 ## Fix
 
-`http-api.md` now says so too. Applying the defaults would silently move existing HTTP writes to other tables, and a user's
-`TimeZone` would contradict the results in UTC.
+A submission starts from the user's defaults, and its ticket stores them, so an adopter uses the same. Its analysis now also checks `transaction_read_only`. Results still show times in UTC.
+
+## Options that failed
+
+An earlier round only documented the difference.
 
 ## Test
 
-None was added.
+`HttpUserDefaultsTest`.
 
 ## Cost
 
-None.
+The HTTP statements of a user with defaults change their meaning at the upgrade. A request id that is repeated across a change of `search_path` or `TimeZone` gets 409.

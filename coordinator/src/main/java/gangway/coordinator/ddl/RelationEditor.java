@@ -129,6 +129,13 @@ final class RelationEditor {
             case AlterAction.SetNotNull(String columnName, boolean isNotNull) -> {
                 if (isNotNull) {
                     requireNoNulls(requireTable(relation), columnName, SqlText.quoteIdentifier(columnName));
+                } else if (SequenceRows.findIdentityKind(
+                                relation, relation.columns().get(CatalogView.requireColumnIndex(relation, columnName)))
+                        != null) {
+                    throw new SqlException(
+                            SqlState.SYNTAX_ERROR,
+                            "column \"%s\" of relation \"%s\" is an identity column"
+                                    .formatted(columnName, relation.name().name()));
                 }
                 editColumn(requireTable(relation), columnName, old -> old.withNullable(!isNotNull));
             }

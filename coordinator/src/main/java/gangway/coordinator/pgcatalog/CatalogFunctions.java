@@ -163,8 +163,15 @@ public final class CatalogFunctions {
                         .map(ColumnEntry::findComment);
             case "has_table_privilege", "has_any_column_privilege" ->
                 checkTablePrivilege(PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2));
-            case "has_column_privilege" ->
-                checkTablePrivilege(PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 3));
+            case "has_column_privilege" -> {
+                PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 3);
+                if (question.arguments().isString(1)) {
+                    findRelation(question.arguments())
+                            .ifPresent(entry -> CatalogView.requireColumnIndex(
+                                    entry.relation(), question.arguments().getString(1)));
+                }
+                yield checkTablePrivilege(question);
+            }
             case "has_schema_privilege" -> {
                 PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);
                 yield findSchema(question.arguments())

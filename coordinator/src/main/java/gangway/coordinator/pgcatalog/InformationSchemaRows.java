@@ -10,6 +10,7 @@ import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.stream.Stream;
 
@@ -78,6 +79,14 @@ final class InformationSchemaRows {
                             .set("udt_name", PostgresTypes.getCatalogName(type))
                             .set("is_identity", formatFlag(column.findIdentityKind() != null))
                             .set("identity_generation", column.findIdentityKind())
+                            .set(
+                                    "identity_start",
+                                    SequenceRows.findIdentityProperty(
+                                            column.owner().relation(), column.definition(), ColumnSequence::start))
+                            .set(
+                                    "identity_increment",
+                                    SequenceRows.findIdentityProperty(
+                                            column.owner().relation(), column.definition(), ColumnSequence::increment))
                             .set("is_generated", "NEVER")
                             .set("is_updatable", formatFlag(column.owner().isTable()));
                 });

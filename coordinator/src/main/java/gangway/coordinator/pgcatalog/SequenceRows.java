@@ -16,6 +16,7 @@ import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SqlParser;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,10 +111,19 @@ public final class SequenceRows {
     }
 
     /** Returns {@code ALWAYS} or {@code BY DEFAULT} for an identity column, and otherwise null. */
-    static @Nullable String findIdentityKind(Relation relation, ColumnDefinition column) {
+    public static @Nullable String findIdentityKind(Relation relation, ColumnDefinition column) {
         SequenceEntry entry = findSequence(relation, column);
         return entry != null && entry.sequence().kind() != ColumnSequence.Kind.SERIAL
                 ? entry.sequence().kind().name().replace('_', ' ')
+                : null;
+    }
+
+    /** Returns {@code property} of the sequence of an identity column as text, and null for another column. */
+    static @Nullable String findIdentityProperty(
+            Relation relation, ColumnDefinition column, ToLongFunction<ColumnSequence> property) {
+        SequenceEntry entry = findSequence(relation, column);
+        return entry != null && entry.sequence().kind() != ColumnSequence.Kind.SERIAL
+                ? Long.toString(property.applyAsLong(entry.sequence()))
                 : null;
     }
 

@@ -261,6 +261,10 @@ public final class QueryRunner {
                             batch,
                             session.getMemory().openAllocation().resize(BatchSizes.estimateValueBytes(batch))::close));
         }
+        StatementResult.Rows setvalResult = new SetvalQuery(session, this).tryRunQuery(invocation);
+        if (setvalResult != null) {
+            return setvalResult;
+        }
         TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
         RowStream rows = tickets.awaitRows(submitted.handle());
         if (submitted.request().requestId() != null) {

@@ -83,6 +83,46 @@ public final class SqlEditor {
         }
     }
 
+    /**
+     * If the text is a query whose only result is a call of {@code functionName}, replaces that by the call's arguments and returns
+     * true. Each argument after the first gets a cast to the next of {@code laterTypes}.
+     */
+    public boolean trySelectArguments(String functionName, List<String> laterTypes) {
+        int nameIndex = getSyntax(1).equals("pg_catalog") && getSyntax(2).equals(".") ? 3 : 1;
+        if (!getSyntax(0).equals("select")
+                || !getSyntax(nameIndex).equals(functionName)
+                || !getSyntax(nameIndex + 1).equals("(")) {
+            return false;
+        }
+        List<Integer> endIndexes = new ArrayList<>();
+        for (int index = nameIndex + 2, depth = 1; depth > 0 && index < tokens.size(); index++) {
+            switch (getSyntax(index)) {
+                case "(", "[" -> depth++;
+                case ")", "]" -> depth--;
+                default -> {}
+            }
+            if (depth == 0 || (depth == 1 && getSyntax(index).equals(","))) {
+                endIndexes.add(index);
+            }
+        }
+        int nextIndex = endIndexes.getLast() + 1;
+        nextIndex += getSyntax(nextIndex).equals("as") ? 2 : 0;
+        if (endIndexes.size() > laterTypes.size() + 1
+                || (nextIndex < tokens.size() && !Set.of("from", "where", ";").contains(getSyntax(nextIndex)))
+                || countTokens("union") + countTokens("intersect") + countTokens("except") > 0) {
+            return false;
+        }
+        replaceTokens(1, nameIndex + 1, " (");
+        for (int index = 0; index < endIndexes.size(); index++) {
+            replaceTokens(
+                    endIndexes.get(index),
+                    endIndexes.get(index),
+                    (index == 0 ? ")" : ")::" + laterTypes.get(index - 1))
+                            + (index + 1 < endIndexes.size() ? ", (" : " "));
+        }
+        return true;
+    }
+
     /** Replaces a table's name by a {@code FROM} item, also in the forms that allow only a name. */
     public void replaceTable(ObjectName name, String fromItem) {
         int firstIndex = getTokenIndex(name.position());

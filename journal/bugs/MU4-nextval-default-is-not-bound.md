@@ -1,0 +1,32 @@
+# MU4: a nextval default was not bound to its sequence
+
+## Found by
+
+The independent test of stored SQL.
+
+## Symptom
+
+The default followed the inserter's `search_path`, pg_dump's spelling started a new sequence, and the sequence could be dropped and recreated under it.
+
+## Cause
+
+The name was stored as text, and the parser dropped its schema.
+
+## Fix
+
+`SequenceDefaults` stores each name with its schema, and needs the privilege of `nextval`. After each `DROP` and `ALTER`, it rewrites the defaults on a moved sequence, and
+refuses the drop of a used one, or drops the defaults under `CASCADE`. A name that 0.6.0 stored without a schema means the only such sequence that the table's owner can use; with several, the insert gets 55000.
+
+A default that commits concurrently with the drop of its sequence is not detected. Its inserts then get 42P01 until a sequence has that name.
+
+## Options that failed
+
+Storing the table's id would break backups, which give tables new ids.
+
+## Test
+
+`SequenceTest.defaultStaysBoundToItsSequence` and `defaultNeedsAnExistingSequence`; `SequenceNamesTest` for the names of 0.6.0.
+
+## Cost
+
+The drop or move of a table with a sequence scans all defaults.
