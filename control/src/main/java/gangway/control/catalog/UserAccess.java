@@ -47,4 +47,8 @@ public record UserAccess(
     public UserAccess withGroups(List<String> newGroups, List<String> newGroupRoles) {
         return new UserAccess(kind, isLoginDisabled, isReadOnly, validUntilMicros, roles, newGroups, newGroupRoles);
     }
+
+    public boolean isExpired(long wallTimeMillis) {
+        return validUntilMicros != null && validUntilMicros / 1000 <= wallTimeMillis;
+    }
 }

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the control protocol. The host plans and runs queries; this class decides everything that
- * concerns the managers. No call fails or times out because of them: commands wait until there is a leader.
+ * concerns the managers. No call times out because of them: commands wait until there is a leader. A commit
+ * or confirmed command fails if the lease expires first.
  *
  * <p>Not thread-safe. Each method returns the effects that the host must perform, in order. {@code nowMillis} is any
  * monotonic clock. Query ids and request ids come from {@link #allocateId}.
@@ -183,8 +184,13 @@ public final class CoordinatorController {
 
     /** Ends a ticket of any coordinator, unless it has finished. {@code RequestCompleted} follows. */
     public List<CoordinatorEffect> cancelTicket(long requestId, long ticketId, SqlError error) {
-        channel.sendCommand(new Command.EndTicket(ticketId, error));
-        return synchronizeCatalog(requestId);
+        return sendConfirmedCommand(requestId, new Command.EndTicket(ticketId, error));
+    }
+
+    /** Sends a client's command that has no reply. {@code RequestCompleted} follows, with an error unless it has been applied. */
+    public List<CoordinatorEffect> sendConfirmedCommand(long requestId, Command command) {
+        requests.sendConfirmedCommand(requestId, command);
+        return drainEffects();
     }
 
     /**
@@ -205,13 +211,13 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
-    /** Fails the commit {@code requestId} with {@code error} if it still awaits the leader's permission, which later commands do not. */
+    /** Fails the commit or confirmed command {@code requestId} with {@code error} if it has not been sent. */
     public List<CoordinatorEffect> withdrawCommit(long requestId, SqlError error) {
         requests.withdrawCommit(requestId, error);
         return drainEffects();
     }
 
-    /** Sends a command that has no reply and concerns no query of this coordinator. */
+    /** Sends a command that has no reply and concerns no query of this coordinator. An expiry of the lease may drop it. */
     public List<CoordinatorEffect> sendCommand(Command command) {
         channel.sendCommand(command);
         return drainEffects();
@@ -381,8 +387,9 @@ public final class CoordinatorController {
             }
             case Event.LeaseExpired() -> {
                 effects.add(new CoordinatorEffect.SnapshotsLost());
+                List<Command> refusedCommands = clusterVersion >= 2 ? channel.removeRefusedCommands() : List.of();
                 queries.onLeaseExpired();
-                requests.onLeaseExpired();
+                requests.onLeaseExpired(refusedCommands);
             }
             case Event.CatalogChanged changed -> {
                 if (++eventCatalogVersion > catalog.version()) {

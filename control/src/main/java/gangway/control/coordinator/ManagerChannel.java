@@ -91,6 +91,29 @@ final class ManagerChannel {
         fillWindow();
     }
 
+    /** Returns whether {@code command}, which is compared by identity, had not been sent. It then never will be. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean tryWithdrawCommand(Command command) {
+        return unsentCommands.removeIf(unsent -> unsent == command)
+                || (withheldCommands != null && withheldCommands.removeIf(withheld -> withheld == command));
+    }
+
+    /** Removes and returns the commands that the managers had not applied when the lease expired, and will skip. */
+    List<Command> removeRefusedCommands() {
+        List<Command> refusedCommands = new ArrayList<>(unacknowledgedCommands);
+        refusedCommands.addAll(unsentCommands);
+        appliedCommandNumber += unacknowledgedCommands.size();
+        discardCommands();
+        return refusedCommands;
+    }
+
+    private void discardCommands() {
+        unacknowledgedCommands.clear();
+        unsentCommands.clear();
+        unacknowledgedBytes = 0;
+        resendAtMillis = Long.MAX_VALUE;
+    }
+
     private void fillWindow() {
         while (!unsentCommands.isEmpty() && unacknowledgedBytes < WINDOW_BYTES) {
             Command command = unsentCommands.remove();
@@ -150,9 +173,7 @@ final class ManagerChannel {
 
     /** Discards the channel's contents, because the managers have discarded their end. */
     void resetChannel() {
-        unacknowledgedCommands.clear();
-        unsentCommands.clear();
-        unacknowledgedBytes = 0;
+        discardCommands();
         withholdCommands();
         appliedCommandNumber = 0;
         receivedEventNumber = 0;

@@ -38,6 +38,9 @@ final class QueryTracker {
     private static final SqlError LEASE_EXPIRED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the coordinator's lease expired before the query finished");
 
+    private static final SqlError SUBMISSION_REFUSED = new SqlError(
+            SqlState.CANNOT_CONNECT_NOW, "the statement got no ticket, because the coordinator's lease has expired");
+
     private static final class Query {
         final long queryId;
         final boolean isDetached;
@@ -89,6 +92,7 @@ final class QueryTracker {
 
     private List<Worker> workersAtLeaseStart = List.of();
     private long restartedWorkerCount;
+    private boolean isLeaseExpired;
 
     QueryTracker(ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
         this.channel = channel;
@@ -103,7 +107,16 @@ final class QueryTracker {
         Query query = new Query(queryId, request.isDetached(), !request.isDetached() && !request.isWrite());
         checkArgument(queriesById.putIfAbsent(queryId, query) == null, "queryId %s is in use", queryId);
         query.submission = new Command.SubmitTicket(queryId, request, demand);
-        channel.sendCommand(query.submission);
+        sendSubmission(query, query.submission);
+    }
+
+    /** No cancellation tells that the client of a detached statement has given up, so that one does not wait for a later lease. */
+    private void sendSubmission(Query query, Command.SubmitTicket submission) {
+        if (isLeaseExpired && query.isDetached) {
+            endQuery(query, new CoordinatorEffect.QueryEnded(query.queryId, SUBMISSION_REFUSED));
+        } else {
+            channel.sendCommand(submission);
+        }
     }
 
     void updatePlan(long queryId, Demand demand) {
@@ -160,7 +173,10 @@ final class QueryTracker {
         if (query.submission != null) {
             query.cancellation = error;
         } else {
-            channel.sendCommand(new Command.EndTicket(query.ticketId, error));
+            // Without a lease, another coordinator may have adopted the ticket for a repeat of its request.
+            if (!isLeaseExpired) {
+                channel.sendCommand(new Command.EndTicket(query.ticketId, error));
+            }
             removeQuery(query);
         }
     }
@@ -238,12 +254,13 @@ final class QueryTracker {
 
     /** Ends the queries that can't return, and starts a new lease. */
     void onLeaseExpired() {
+        isLeaseExpired = true;
         channel.sendCommand(new Command.ResumeLease());
         channel.withholdCommands();
         for (Query query : List.copyOf(queriesById.values())) {
             if (query.submission != null) {
                 // Its answer would have preceded this event, so it follows the expiry in the log and is ignored.
-                channel.sendCommand(query.submission);
+                sendSubmission(query, query.submission);
             } else if (query.grantIndex != 0 || !query.isAttachedRead) {
                 endQuery(query, new CoordinatorEffect.QueryEnded(query.queryId, LEASE_EXPIRED));
             }
@@ -251,6 +268,13 @@ final class QueryTracker {
     }
 
     void onLeaseStarted(List<Long> returnedTicketIds, List<Worker> workers) {
+        isLeaseExpired = false;
+        for (long ticketId : returnedTicketIds) {
+            if (!queriesByTicketId.containsKey(ticketId)) {
+                // Its client has left. With this error, a repeat that has joined the ticket knows to run again.
+                channel.sendCommand(new Command.EndTicket(ticketId, LEASE_EXPIRED));
+            }
+        }
         workersAtLeaseStart = workers;
         restartedWorkerCount = 0;
         Set<Long> returned = new HashSet<>(returnedTicketIds);

@@ -1,5 +1,6 @@
 package gangway.control.coordinator;
 
+import java.util.IdentityHashMap;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 final class RequestTracker {
     private static final SqlError OUTCOME_UNKNOWN = new SqlError(
             SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-            "the managers discarded this coordinator's registration before it received the outcome of the commit");
+            "the managers discarded this coordinator's registration before it received the outcome of the request");
 
     private record SentRead(ManagerMessage.Read message, long resendAtMillis) {}
 
@@ -30,6 +31,9 @@ final class RequestTracker {
     private final ManagerChannel channel;
     private final Consumer<CoordinatorEffect> effects;
     private final Map<Long, Command> pendingCommands = new LinkedHashMap<>();
+    /** The commands without a reply of their own, by the request id of the barrier that follows each. */
+    private final Map<Long, Command> confirmedCommands = new LinkedHashMap<>();
+
     private final Map<Long, ReadRequest> readsAwaitingBarrier = new HashMap<>();
     private final Map<Long, SentRead> sentReads = new LinkedHashMap<>();
     private final List<CoordinatorEffect> withheldCompletions = new ArrayList<>();
@@ -49,8 +53,23 @@ final class RequestTracker {
         channel.sendCommand(command);
     }
 
-    /** Sends {@code commit}, or refuses it if the managers cannot hold it. */
+    /** Sends {@code command}, which has no reply, and completes {@code requestId} once it has been applied. */
+    void sendConfirmedCommand(long requestId, Command command) {
+        if (isLeaseExpired) {
+            failRequest(requestId, Command.REFUSED_WITHOUT_LEASE);
+            return;
+        }
+        confirmedCommands.put(requestId, command);
+        channel.sendCommand(command);
+        sendRequest(requestId, new Command.Barrier(requestId));
+    }
+
+    /** Sends {@code commit}, or refuses it if the managers cannot hold it. It never waits for a later lease. */
     void startCommit(Command.CommitTransaction commit) {
+        if (isLeaseExpired) {
+            failRequest(commit.requestId(), Command.REFUSED_WITHOUT_LEASE);
+            return;
+        }
         if (refuseIfTooLarge(commit)) {
             return;
         }
@@ -68,25 +87,36 @@ final class RequestTracker {
             return;
         }
         // The limit may have been unknown at the start.
-        if (refuseIfTooLarge(commit)) {
-            removeLargeCommit(requestId);
-        } else {
+        if (!refuseIfTooLarge(commit)) {
             channel.announceCommitSize(CommandBatch.estimateBytes(commit), nowMillis);
             sendRequest(requestId, commit);
         }
     }
 
     void withdrawCommit(long requestId, SqlError error) {
-        Command.CommitTransaction commit = largeCommits.get(requestId);
-        if (commit != null && !pendingCommands.containsKey(requestId)) {
+        Command issued = confirmedCommands.getOrDefault(requestId, pendingCommands.get(requestId));
+        if (issued != null && !channel.tryWithdrawCommand(issued)) {
+            return;
+        }
+        Command command = issued != null ? issued : largeCommits.get(requestId);
+        if (command instanceof Command.CommitTransaction commit) {
             refuseCommit(commit, error);
-            removeLargeCommit(requestId);
+        } else if (command != null) {
+            failRequest(requestId, error);
         }
     }
 
     private void refuseCommit(Command.CommitTransaction commit, SqlError error) {
-        effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), error));
+        failRequest(commit.requestId(), error);
         channel.sendCommand(new Command.AbortWrites(commit.writeIds(), error));
+    }
+
+    /** An error promises no catalog version, so it does not wait for a lease. */
+    private void failRequest(long requestId, SqlError error) {
+        pendingCommands.remove(requestId);
+        confirmedCommands.remove(requestId);
+        removeLargeCommit(requestId);
+        effects.accept(new CoordinatorEffect.RequestCompleted(requestId, error));
     }
 
     private boolean refuseIfTooLarge(Command.CommitTransaction commit) {
@@ -123,8 +153,51 @@ final class RequestTracker {
     }
 
     /** The catalog replica gets no changes without a lease, so replies are withheld until the next one starts. */
-    void onLeaseExpired() {
+    void onLeaseExpired(List<Command> refusedCommands) {
         isLeaseExpired = true;
+        for (long requestId : List.copyOf(largeCommits.keySet())) {
+            if (!pendingCommands.containsKey(requestId)) {
+                failRequest(requestId, Command.REFUSED_WITHOUT_LEASE);
+            }
+        }
+        Map<Command, Long> requestIdsByCommand = new IdentityHashMap<>();
+        confirmedCommands.forEach((requestId, command) -> requestIdsByCommand.put(command, requestId));
+        for (Command command : refusedCommands) {
+            Long requestId = requestIdsByCommand.get(command);
+            if (requestId != null) {
+                failRequest(requestId, Command.REFUSED_WITHOUT_LEASE);
+            } else {
+                onCommandRefused(command);
+            }
+        }
+    }
+
+    /** Only a command that cannot undo or overtake another client's request is sent again under the next lease. */
+    private void onCommandRefused(Command command) {
+        switch (command) {
+            case Command.CommitTransaction commit -> failRequest(commit.requestId(), Command.REFUSED_WITHOUT_LEASE);
+            case Command.PinSnapshot(long requestId) -> failRequest(requestId, Command.PinSnapshot.LEASE_EXPIRED);
+            case Command.Barrier(long requestId) -> {
+                if (pendingCommands.containsKey(requestId)) {
+                    channel.sendCommand(command);
+                }
+            }
+            // These state facts. An unconfirmed drain is that of this coordinator, which is stopping.
+            case Command.ReportActivity _, Command.AddCpuTime _, Command.ForgetResult _, Command.DrainCoordinator _ ->
+                channel.sendCommand(command);
+            // The expiry has ended what these concern, or else the QueryTracker decides again.
+            case Command.SubmitTicket _,
+                    Command.UpdatePlan _,
+                    Command.ReleaseGrant _,
+                    Command.EndTicket _,
+                    Command.AbortWrites _,
+                    Command.ReleaseSnapshot _,
+                    Command.WaiveSpacePriority _,
+                    Command.SetDeletedTable _,
+                    Command.ResumeLease _ -> {}
+            // Nobody awaits the confirmation of these.
+            case Command.EndOrphanedRead _, Command.EraseTickets _, Command.SetPriority _, Command.FinalizeUpgrade _ -> {}
+        }
     }
 
     void onLeaseStarted() {
@@ -135,7 +208,10 @@ final class RequestTracker {
 
     void onCompleted(Event.RequestCompleted event, long nowMillis) {
         long requestId = event.requestId();
-        pendingCommands.remove(requestId);
+        if (pendingCommands.remove(requestId) == null) {
+            return; // This is the barrier of a withdrawn command.
+        }
+        confirmedCommands.remove(requestId);
         removeLargeCommit(requestId);
         ReadRequest read = readsAwaitingBarrier.remove(requestId);
         if (read == null) {
@@ -154,16 +230,15 @@ final class RequestTracker {
     }
 
     void onChannelReset() {
+        List.copyOf(confirmedCommands.keySet()).forEach(requestId -> failRequest(requestId, OUTCOME_UNKNOWN));
         pendingCommands.putAll(largeCommits);
         largeCommits.clear();
         announceLargeCommit();
         for (Command command : List.copyOf(pendingCommands.values())) {
             if (command instanceof Command.CommitTransaction commit) {
-                pendingCommands.remove(commit.requestId());
-                effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), OUTCOME_UNKNOWN));
+                failRequest(commit.requestId(), OUTCOME_UNKNOWN);
             } else if (command instanceof Command.PinSnapshot(long requestId)) {
-                pendingCommands.remove(requestId);
-                effects.accept(new CoordinatorEffect.RequestCompleted(requestId, Command.PinSnapshot.LEASE_EXPIRED));
+                failRequest(requestId, Command.PinSnapshot.LEASE_EXPIRED);
             } else {
                 channel.sendCommand(command);
             }

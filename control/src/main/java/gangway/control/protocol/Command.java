@@ -12,8 +12,16 @@ import gangway.control.ticket.RequestRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator's request to change the replicated state. Each is applied exactly once, in the order of issue. */
+/**
+ * A coordinator's request to change the replicated state. Each is applied at most once, in the order of issue. From cluster version 2,
+ * none is applied after the lease under which it was sent has expired.
+ */
 public sealed interface Command {
+    /** The error of a command that has had no effect and will have none. */
+    SqlError REFUSED_WITHOUT_LEASE = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "the request had no effect, because the coordinator's lease expired before the managers received it");
+
     /**
      * Creates a ticket. It is ignored while the lease is expired.
      *

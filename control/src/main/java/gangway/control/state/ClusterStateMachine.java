@@ -390,7 +390,13 @@ public final class ClusterStateMachine {
             case CommandBatch batch -> {
                 CoordinatorRecord coordinator = coordinators.findByBootId(batch.bootId());
                 if (coordinator != null && coordinator.getCoordinatorId() == batch.coordinatorId()) {
-                    coordinator.receiveBatch(batch).forEach(command -> applyCommand(coordinator, command));
+                    for (Command command :
+                            coordinator.receiveBatch(batch, /* requiresLease= */ context.clusterVersion >= 2)) {
+                        // A finalization removes its own coordinator if that has no lease.
+                        if (coordinators.findById(batch.coordinatorId()) != null) {
+                            applyCommand(coordinator, command);
+                        }
+                    }
                 }
             }
             case LogRecord.RegisterCoordinator(CoordinatorIdentity identity) -> registerCoordinator(identity);
@@ -446,6 +452,10 @@ public final class ClusterStateMachine {
             }
             case Command.FinalizeUpgrade(int clusterVersion) -> {
                 if (isSupportedByAllNodes(clusterVersion)) {
+                    if (context.clusterVersion < 2 && clusterVersion >= 2) {
+                        // These expect their commands to be applied without a lease. They register again.
+                        coordinators.removeCoordinators(candidate -> !candidate.hasLease());
+                    }
                     raiseClusterVersion(clusterVersion);
                 }
             }

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import gangway.control.catalog.User;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.ErrorKind;
@@ -190,12 +191,24 @@ final class CommitProcessor {
                 }
             }
 
+            if (change instanceof CatalogChange.RequireLogin login && context.clusterVersion >= 2) {
+                checkExpiry(login.userName());
+            }
             if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE,
                         "team \"%s\" has unfinished tickets".formatted(name),
                         "Cancel them with CANCEL TICKETS.");
             }
+        }
+    }
+
+    /** A {@link Catalog} has no clock, and a coordinator's replica may lack the latest {@code VALID UNTIL}. */
+    private void checkExpiry(String userName) {
+        User user = catalogs.getCatalog().users().get(userName);
+        if (user != null && user.access().isExpired(context.wallTimeMillis)) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" has expired".formatted(userName));
         }
     }
 

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
@@ -136,8 +137,13 @@ public final class CoordinatorRecord {
         outbox.add(event);
     }
 
-    /** Takes the batch's acknowledgement, and returns its commands that are next in order, which count as applied. */
-    List<Command> receiveBatch(CommandBatch batch) {
+    /**
+     * Takes the batch's acknowledgement, and returns its commands that are next in order, which count as applied.
+     *
+     * @param requiresLease whether the commands between an expiry and the next {@link Command.ResumeLease} are skipped. They stay
+     *     unacknowledged until then, which tells the coordinator exactly which ones had no effect.
+     */
+    List<Command> receiveBatch(CommandBatch batch, boolean requiresLease) {
         if (batch.receivedEventNumber() > getLastEventNumber()) {
             // The managers were restored from old copies. An exception would recur at every replay of this entry.
             return List.of();
@@ -146,6 +152,13 @@ public final class CoordinatorRecord {
             outbox.subList(0, (int) (batch.receivedEventNumber() - acknowledgedEventNumber))
                     .clear();
             acknowledgedEventNumber = batch.receivedEventNumber();
+        }
+        if (requiresLease && !hasLease()) {
+            if (!(Iterables.getFirst(batch.commands(), null) instanceof Command.ResumeLease)
+                    || batch.firstCommandNumber() <= appliedCommandNumber) {
+                return List.of();
+            }
+            appliedCommandNumber = batch.firstCommandNumber() - 1;
         }
         long duplicateCount = appliedCommandNumber + 1 - batch.firstCommandNumber();
         if (duplicateCount < 0 || duplicateCount >= batch.commands().size()) {

@@ -115,8 +115,11 @@ public final class CoordinatorRegistry {
     }
 
     void removeObsoleteCoordinators(long nowMillis) {
-        Predicate<CoordinatorRecord> isObsolete = coordinator ->
-                !coordinator.hasLease() && nowMillis - coordinator.getExpiredAtMillis() > RETENTION_MILLIS;
+        removeCoordinators(coordinator ->
+                !coordinator.hasLease() && nowMillis - coordinator.getExpiredAtMillis() > RETENTION_MILLIS);
+    }
+
+    void removeCoordinators(Predicate<CoordinatorRecord> isObsolete) {
         if (coordinatorsById.values().removeIf(isObsolete)) {
             coordinatorsByBootId.values().removeIf(isObsolete);
         }

@@ -1,5 +1,6 @@
 package gangway.coordinator.administration;
 
+import gangway.coordinator.cluster.CommandFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -146,8 +147,7 @@ public final class AdministrationStatements {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "a coordinator cannot be drained inside a transaction block");
         }
-        controlPlane.sendCommand(new Command.DrainCoordinator(name));
-        session.getCancellation().awaitFuture(controlPlane.synchronizeCatalog());
+        session.getCancellation().awaitFuture(controlPlane.sendConfirmedCommand(new Command.DrainCoordinator(name)));
         return "ALTER NODE";
     }
 
@@ -286,7 +286,7 @@ public final class AdministrationStatements {
         SqlError cause = new SqlError(
                 SqlState.QUERY_CANCELED,
                 "canceling statement due to a request of user \"%s\"".formatted(identity.userName()));
-        List<CompletableFuture<Catalog>> replies = ticketIds.stream()
+        List<CommandFuture> replies = ticketIds.stream()
                 .map(ticketId -> session.getServices().getControlPlane().cancelTicket(ticketId, cause))
                 .toList();
         replies.forEach(session.getCancellation()::awaitFuture);

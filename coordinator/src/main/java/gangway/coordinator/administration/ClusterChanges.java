@@ -50,8 +50,7 @@ final class ClusterChanges {
             return COMMAND;
         }
         nodes.forEach(node -> requireSupport(node, version));
-        controlPlane.sendCommand(new Command.FinalizeUpgrade(version));
-        session.getCancellation().awaitFuture(controlPlane.synchronizeCatalog());
+        session.getCancellation().awaitFuture(controlPlane.sendConfirmedCommand(new Command.FinalizeUpgrade(version)));
         if (!ClusterVersion.isActive(version)) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -50,10 +50,9 @@ public record TicketChanges(ControlPlane controlPlane, Identity identity, ReplyA
             throw new SqlException(refusal);
         }
         requireQueued(ticket);
-        // The command has no reply. It may be dropped with the coordinator's lease, or overwritten by a concurrent one.
+        // A concurrent command may overwrite this one before the ticket is read.
         for (int attempt = 0; attempt < MAX_PRIORITY_ATTEMPT_COUNT; attempt++) {
-            controlPlane.sendCommand(new Command.SetPriority(ticketId, priority));
-            var _ = awaiter.awaitReply(controlPlane.synchronizeCatalog());
+            var _ = awaiter.awaitReply(controlPlane.sendConfirmedCommand(new Command.SetPriority(ticketId, priority)));
             Ticket changed = readTicket(ticketId);
             if (changed.priority() == priority) {
                 return;

@@ -2,10 +2,8 @@ package gangway.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Predicates;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
 import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -169,12 +167,12 @@ public final class ControlPlane {
     }
 
     /** Commits atomically, and completes with a catalog that includes the commit. A failure aborts {@code writeIds}. */
-    public CompletableFuture<Catalog> commitTransaction(List<CatalogChange> changes, List<Long> writeIds) {
+    public CommandFuture commitTransaction(List<CatalogChange> changes, List<Long> writeIds) {
         return commitTransaction(changes, writeIds, null);
     }
 
     /** Commits likewise, and fails with SQLSTATE 23505 if one of the ids of {@code request} has been committed. */
-    public CompletableFuture<Catalog> commitTransaction(
+    public CommandFuture commitTransaction(
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         List<CatalogChange> committedChanges;
         try {
@@ -188,8 +186,7 @@ public final class ControlPlane {
             throw exception;
         }
         pendingCommitCount.incrementAndGet();
-        CompletableFuture<Catalog> commit = sendRequest(
-                pendingRequests,
+        CommandFuture commit = startCommand(
                 requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
         var _ = commit.whenComplete((_, _) -> pendingCommitCount.decrementAndGet());
         return commit;
@@ -198,14 +195,6 @@ public final class ControlPlane {
     private CatalogChange proposeCommitTime() {
         return new CatalogChange.ProposeCommitTime(
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), uptime.elapsed(TimeUnit.MICROSECONDS));
-    }
-
-    /** Fails {@code commit}, a result of {@link #commitTransaction}, with {@code error} if it is large and has not been sent. */
-    public void withdrawCommit(CompletableFuture<Catalog> commit, SqlError error) {
-        enqueueStep(_ -> Maps.filterValues(pendingRequests, Predicates.equalTo(commit)).keySet().stream()
-                .findAny()
-                .map(requestId -> controller.withdrawCommit(requestId, error))
-                .orElse(List.of()));
     }
 
     /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. */
@@ -232,7 +221,7 @@ public final class ControlPlane {
         }
     }
 
-    /** Sends a command that has no reply. It is applied before any later request of this coordinator. */
+    /** Sends a command that has no reply. It is applied before any later request of this coordinator, unless the lease expires first. */
     public void sendCommand(Command command) {
         enqueueStep(_ -> controller.sendCommand(command));
     }
@@ -246,8 +235,23 @@ public final class ControlPlane {
     }
 
     /** Ends a ticket of any coordinator with {@code error}, unless it has finished. */
-    public CompletableFuture<Catalog> cancelTicket(long ticketId, SqlError error) {
-        return sendRequest(pendingRequests, requestId -> controller.cancelTicket(requestId, ticketId, error));
+    public CommandFuture cancelTicket(long ticketId, SqlError error) {
+        return startCommand(requestId -> controller.cancelTicket(requestId, ticketId, error));
+    }
+
+    /** Sends a client's command that has no reply, and completes with a catalog of a time after it was applied. */
+    public CommandFuture sendConfirmedCommand(Command command) {
+        return startCommand(requestId -> controller.sendConfirmedCommand(requestId, command));
+    }
+
+    private CommandFuture startCommand(LongFunction<List<CoordinatorEffect>> step) {
+        long requestId = controller.allocateId();
+        CommandFuture future = new CommandFuture(error -> enqueueStep(_ -> controller.withdrawCommit(requestId, error)));
+        enqueueStep(_ -> {
+            pendingRequests.put(requestId, future);
+            return step.apply(requestId);
+        });
+        return future;
     }
 
     /** Reads the managers' state linearizably. */

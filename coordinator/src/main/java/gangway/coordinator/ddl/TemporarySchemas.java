@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.control.protocol.Command;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -47,7 +48,13 @@ public final class TemporarySchemas {
         try {
             Blocking.awaitFuture(controlPlane.commitTransaction(changes, List.of()));
         } catch (SqlException exception) {
-            LOG.warn("Cannot drop temporary schema {}: {}", schema, exception.getMessage());
+            if (exception.getError().equals(Command.REFUSED_WITHOUT_LEASE)) {
+                // No session can have this name again, so the drop is as valid under the next lease.
+                Blocking.awaitFuture(controlPlane.synchronizeCatalog());
+                dropSchema(schema);
+            } else {
+                LOG.warn("Cannot drop temporary schema {}: {}", schema, exception.getMessage());
+            }
         }
     }
 

@@ -80,9 +80,8 @@ public final class TextEraser {
         Set<Integer> coordinatorIds = ClusterReader.awaitReply(controlPlane.listLiveCoordinators()).stream()
                 .map(ReadResult.CoordinatorStatus::coordinatorId)
                 .collect(Collectors.toSet());
-        controlPlane.sendCommand(new Command.EraseTickets(ticketIds));
-        // The barrier's reply follows the erasure's event.
-        var _ = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
+        // The confirmation follows the erasure's event.
+        var _ = ClusterReader.awaitReply(controlPlane.sendConfirmedCommand(new Command.EraseTickets(ticketIds)));
         long stateIndex = receivedIndex;
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commit of a client's transaction. Those of sessions and of detached statements all take this path.
+ * The commit of a detached statement.
  *
  * @param changes the preconditions, schema changes and files, in the order in which they are applied
  * @param writeIds the open writes, whose tickets end with the commit

@@ -1,5 +1,6 @@
 package gangway.coordinator.http;
 
+import gangway.coordinator.cluster.CommandFuture;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.primitives.Longs;
@@ -144,10 +145,15 @@ final class ConsoleResource {
                         .toList());
         StatementAuditLog.logStatement(identity, sql);
         changes.addAll(parseTeamChanges(name, fields));
-        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(changes, List.of());
+        CommandFuture commit = controlPlane.commitTransaction(changes, List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.
-        Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
+        Catalog catalog;
+        try {
+            catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
+        } catch (SqlException _) {
+            catalog = ClusterReader.awaitReply(commit, Duration.ZERO);
+        }
         Team team = Blocking.awaitFuture(
                         commit.copy().completeOnTimeout(catalog, COMMIT_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                 .teams()

@@ -1,5 +1,6 @@
 package gangway.coordinator.layout;
 
+import gangway.columnar.SqlError;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -55,7 +56,7 @@ public record LayoutChanges(ControlPlane controlPlane) {
                 || change.request().isAutomatic()
                 || !change.request().target().equals(target)) {
             cancellation.throwIfCanceled();
-            catalog = Blocking.awaitFuture(controlPlane.commitTransaction(
+            catalog = cancellation.awaitFuture(controlPlane.commitTransaction(
                     List.of(
                             new CatalogChange.RequireRelationOwner(
                                     table.getId(), table.attributes().owner()),
@@ -72,22 +73,26 @@ public record LayoutChanges(ControlPlane controlPlane) {
                     // The session ends, as when its coordinator stops, and the change continues.
                     throw exception;
                 }
-                // The change may have succeeded first, which the next check shows unless the managers are unreachable.
-                var _ = Blocking.awaitFuture(controlPlane
-                        .commitTransaction(
-                                RunPolicy.planFailure(
-                                        List.of(table), changeId, exception.getError(), System.currentTimeMillis()),
-                                List.of())
-                        .copy()
-                        .completeOnTimeout(catalog, 3, TimeUnit.SECONDS));
+                cancelChange(table, changeId, exception.getError(), cancellation);
                 if (!hasSucceeded(requireChange(controlPlane.getCatalog(), table), changeId, target)) {
-                    throw new SqlException(
-                            exception
-                                    .getError()
-                                    .withHint("gangway.layout_changes will show whether the change took effect."),
-                            exception);
+                    throw exception;
                 }
             }
+        }
+    }
+
+    /** Returns once the change has ended, which it may have done with success. Throws 08007 if it may still continue. */
+    private void cancelChange(Table table, long changeId, SqlError cause, Cancellation cancellation) {
+        try {
+            cancellation.awaitFuture(controlPlane.commitTransaction(
+                    RunPolicy.planFailure(List.of(table), changeId, cause, System.currentTimeMillis()), List.of()));
+        } catch (SqlException exception) {
+            throw new SqlException(
+                    new SqlError(
+                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                                    "the outcome of the layout change is unknown; gangway.layout_changes will show it")
+                            .withDetail(cause.message()),
+                    exception);
         }
     }
 

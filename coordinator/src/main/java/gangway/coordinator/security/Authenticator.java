@@ -294,8 +294,7 @@ public final class Authenticator {
 
     /** Throws 28000 if the {@code VALID UNTIL} of {@code user} has passed. */
     public static void checkExpiry(User user) {
-        Long validUntilMicros = user.access().validUntilMicros();
-        if (validUntilMicros != null && validUntilMicros / 1000 <= System.currentTimeMillis()) {
+        if (user.access().isExpired(System.currentTimeMillis())) {
             throw createRefusal("user", user.name(), "has expired");
         }
     }

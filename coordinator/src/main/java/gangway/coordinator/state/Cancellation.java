@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.coordinator.cluster.CommandFuture;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -104,9 +105,20 @@ public final class Cancellation {
         }
     }
 
+    /** Waits until the request is canceled, or for a {@link CommandFuture} until its outcome is known or reported as unknown. */
     public <T> T awaitFuture(CompletableFuture<T> future) {
+        return awaitFuture(future, CommandFuture.CATALOG_ADVICE);
+    }
+
+    <T> T awaitFuture(CompletableFuture<T> future, String unknownOutcomeAdvice) {
         CompletableFuture<T> copy = future.copy();
-        setTarget(cause -> copy.completeExceptionally(new SqlException(cause)));
+        setTarget(cause -> {
+            if (future instanceof CommandFuture command) {
+                command.abandonCommand(copy, cause, unknownOutcomeAdvice);
+            } else {
+                copy.completeExceptionally(new SqlException(cause));
+            }
+        });
         return Blocking.awaitFuture(copy);
     }
 

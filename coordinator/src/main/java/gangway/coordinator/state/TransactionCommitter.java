@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.coordinator.cluster.CommandFuture;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a session's commits and waits for their outcome. */
 record TransactionCommitter(ControlPlane controlPlane, WriteVerifier verifier, Cancellation cancellation) {
-    /** How long a canceled commit may still take to report its outcome. */
-    private static final Duration COMMIT_GRACE_PERIOD = Duration.ofSeconds(3);
-
     private static final Duration MAX_UNVERIFIED_WRITE_AGE = Duration.ofSeconds(1);
 
     /** Returns once the changes and {@code request} are durable. If this throws, {@code changes} has the writes to abort. */
@@ -35,15 +33,20 @@ record TransactionCommitter(ControlPlane controlPlane, WriteVerifier verifier, C
             List<CatalogChange> auditChanges) {
         List<ChangeList.Write> writes = changes.listWrites();
         List<CatalogChange> verifiedChanges = verifyChanges(changes.listChanges(isSingleStatement), writes);
+        CompletableFuture<?> pause = controlPlane.getWritePauses().findPauseOfCommit(verifiedChanges);
+        if (pause != null) {
+            cancellation.awaitFuture(pause);
+        }
         cancellation.throwIfCanceled();
         changes.releaseWrites();
-        awaitCommit(
-                new TransactionCommit(
-                                ImmutableList.copyOf(Iterables.concat(verifiedChanges, auditChanges)),
-                                ChangeList.listWriteIds(writes),
-                                request)
-                        .sendCommit(controlPlane),
-                writes);
+        cancellation.awaitFuture(
+                controlPlane.commitTransaction(
+                        ImmutableList.copyOf(Iterables.concat(verifiedChanges, auditChanges)),
+                        ChangeList.listWriteIds(writes),
+                        request),
+                writes.isEmpty()
+                        ? CommandFuture.CATALOG_ADVICE
+                        : "it took effect if ticket %s succeeds".formatted(writes.getLast().ticketId()));
     }
 
     /** Returns the changes without the lost copies of their files. It skips the writes that this request has only just stored. */
@@ -55,22 +58,5 @@ record TransactionCommitter(ControlPlane controlPlane, WriteVerifier verifier, C
                 .map(ChangeList.Write::writeId)
                 .collect(Collectors.toSet());
         return writeIds.isEmpty() ? changes : cancellation.awaitFuture(verifier.verifyWrites(changes, writeIds));
-    }
-
-    private void awaitCommit(CompletableFuture<Catalog> commit, List<ChangeList.Write> committedWrites) {
-        CompletableFuture<Catalog> outcome = commit.copy();
-        String advice = committedWrites.isEmpty()
-                ? "the catalog will show whether it took effect"
-                : "it took effect if ticket %s succeeds"
-                        .formatted(committedWrites.getLast().ticketId());
-        cancellation.setTarget(cause -> {
-            controlPlane.withdrawCommit(commit, cause);
-            CompletableFuture.delayedExecutor(COMMIT_GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(() -> outcome.completeExceptionally(new SqlException(new SqlError(
-                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                                    "the outcome of the commit is unknown; " + advice)
-                            .withDetail(cause.message()))));
-        });
-        Blocking.awaitFuture(outcome);
     }
 }

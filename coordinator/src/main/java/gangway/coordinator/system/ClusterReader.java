@@ -1,5 +1,6 @@
 package gangway.coordinator.system;
 
+import gangway.coordinator.cluster.CommandFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -45,18 +46,30 @@ public final class ClusterReader {
         this.controlPlane = controlPlane;
     }
 
-    /** Waits for a reply of the managers. A request that times out may still take effect. */
+    /** Waits for a reply of the managers. A {@link CommandFuture} that times out and may still take effect gets 08007. */
     public static <T> T awaitReply(CompletableFuture<T> reply) {
         return awaitReply(reply, LEADER_TIMEOUT);
     }
 
     public static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout) {
+        if (reply instanceof CommandFuture command) {
+            CompletableFuture<T> outcome = reply.copy();
+            if (Blocking.awaitFuture(outcome.handle((_, _) -> false)
+                    .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS))) {
+                command.abandonCommand(outcome, createTimeoutError(timeout).getError(), CommandFuture.CATALOG_ADVICE);
+            }
+            return Blocking.awaitFuture(outcome);
+        }
         return Blocking.awaitFuture(reply.thenApply(Optional::of)
                         .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
-                .orElseThrow(() -> new SqlException(
-                        SqlState.CANNOT_CONNECT_NOW,
-                        "the managers did not reply within " + timeout.toMillis() + " ms",
-                        "A majority of the managers must be running and reachable."));
+                .orElseThrow(() -> createTimeoutError(timeout));
+    }
+
+    private static SqlException createTimeoutError(Duration timeout) {
+        return new SqlException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "the managers did not reply within " + timeout.toMillis() + " ms",
+                "A majority of the managers must be running and reachable.");
     }
 
     /** Returns the ticket, or null if it does not exist or {@code identity} may not see it. */

@@ -62,6 +62,7 @@ final class LedgerChecker {
             long firstNumber = observedNumber == null ? 1 : observedNumber + 1;
             for (Event event :
                     coordinator.listEvents(firstNumber, (int) (coordinator.getLastEventNumber() + 1 - firstNumber))) {
+                simulation.lateCommandChecker.onEvent(coordinator, event);
                 if (event instanceof Event.TicketGranted(Grant grant)) {
                     newGrants.add(grant);
                     int threadLimit = requireNonNull(
@@ -74,6 +75,7 @@ final class LedgerChecker {
                 }
             }
         }
+        simulation.lateCommandChecker.checkCatalog();
         digests.add(computeDigest(reference));
         reservations =
                 ((ReadResult.Reservations) reference.readState(new ReadRequest.ListReservations())).reservations();

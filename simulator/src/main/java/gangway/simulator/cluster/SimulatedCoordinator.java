@@ -1,5 +1,6 @@
 package gangway.simulator.cluster;
 
+import gangway.control.catalog.User;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -52,6 +53,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     private final Map<Long, Consumer<ReadResult>> readListenersByRequestId = new HashMap<>();
     private @Nullable SimulatedLayouts layouts;
     private @Nullable CoordinatorController controller;
+    private long bootId;
     private long tickCount;
     private long leaderTerm;
     private long leaderChangedAtMillis;
@@ -126,7 +128,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void setPriority(long ticketId, Priority priority) {
-        performEffects(getController().sendCommand(new Command.SetPriority(ticketId, priority)));
+        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.SetPriority(ticketId, priority)));
     }
 
     void drainCoordinator() {
@@ -134,11 +136,11 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void finalizeUpgrade() {
-        performEffects(getController().sendCommand(new Command.FinalizeUpgrade(ClusterVersion.SUPPORTED.newest())));
+        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.FinalizeUpgrade(ClusterVersion.SUPPORTED.newest())));
     }
 
     void eraseTicket(long ticketId) {
-        performEffects(getController().sendCommand(new Command.EraseTickets(List.of(ticketId))));
+        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.EraseTickets(List.of(ticketId))));
     }
 
     void readTicket(long ticketId) {
@@ -157,7 +159,19 @@ final class SimulatedCoordinator extends SimulatedNode {
         commitChanges(changes, List.of(), _ -> {});
     }
 
-    void commitChanges(List<CatalogChange> changes, List<Long> writeIds, Consumer<@Nullable SqlError> listener) {
+    /** Sends a commit for the {@link LateCommandChecker}, whose client may give up. */
+    void createSchema() {
+        String schema = simulation.lateCommandChecker.addCommit(bootId);
+        long requestId = commitChanges(
+                List.of(new CatalogChange.CreateSchema(schema, User.ADMINISTRATOR_NAME)),
+                List.of(),
+                error -> simulation.lateCommandChecker.onCommitAnswered(schema, error));
+        scheduleTask(
+                loop.drawDuration(10_000), () -> performEffects(getController().withdrawCommit(requestId, CANCELLED)));
+    }
+
+    /** Returns the request id. */
+    long commitChanges(List<CatalogChange> changes, List<Long> writeIds, Consumer<@Nullable SqlError> listener) {
         long requestId = allocateRequestId();
         commitListenersByRequestId.put(requestId, listener);
         // A layout change is the only way in which the simulated table ends an epoch of its history.
@@ -168,14 +182,16 @@ final class SimulatedCoordinator extends SimulatedNode {
                         .build()
                 : changes;
         performEffects(getController().commitTransaction(requestId, timedChanges, writeIds));
+        return requestId;
     }
 
     @Override
     void onStart() {
         layouts = new SimulatedLayouts(this);
         leaderChangedAtMillis = readClockMillis();
+        bootId = loop.random.nextLong();
         controller = new CoordinatorController(
-                new CoordinatorIdentity(name, loop.random.nextLong(), name), simulation.listManagerAddresses());
+                new CoordinatorIdentity(name, bootId, name), simulation.listManagerAddresses());
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class Simulation {
     final LedgerChecker ledgerChecker;
     final TicketChecker ticketChecker;
     final StorageChecker storageChecker;
+    final LateCommandChecker lateCommandChecker = new LateCommandChecker(this);
     final RowModel rowModel = new RowModel();
     final List<SimulatedNode> nodes = new ArrayList<>();
     final List<SimulatedManager> managers;

@@ -68,6 +68,9 @@ final class Workload {
             coordinator.getLayouts().requestChange();
             return;
         }
+        if (simulation.ledgerChecker.reference.getClusterVersion() >= 2 && loop.drawBoolean(0.05)) {
+            coordinator.createSchema();
+        }
         QueryRequest earlier =
                 requests.isEmpty() ? null : requests.get(requests.size() - (int) loop.drawDuration(requests.size()));
         Long earlierTicketId = earlier == null ? null : simulation.ticketChecker.findTicketId(earlier);

@@ -40,6 +40,7 @@ enum PlantedBug {
     COMMIT_IN_ONE_RACK,
     PLACEMENT_IGNORES_RACKS,
     COMMIT_WITHOUT_INTENT,
+    COMMIT_WITHOUT_LEASE,
     STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
     PINNED_FILES_DELETED,
@@ -152,6 +153,8 @@ enum PlantedBug {
                         new Edit("catalog/FailureDomains", "countRacks(replicas, Integer.MAX_VALUE) + ", ""));
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/CommitProcessor", "tickets.writes::canCommitWrite", "_ -> true");
+            case COMMIT_WITHOUT_LEASE ->
+                createEdit("state/CoordinatorRecord", "requiresLease && !hasLease()", "false");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");
             case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/FileCollector", "openWriteIds.contains(file.writeId())", "false");
