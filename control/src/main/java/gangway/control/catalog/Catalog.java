@@ -104,7 +104,7 @@ public record Catalog(
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
                 case CatalogChange.HistoryChange edit -> new HistoryEditor(draft).applyChange(edit);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
-                case CatalogChange.ExternalChange edit -> draft.external = draft.external.applyChange(edit);
+                case CatalogChange.ExternalChange edit -> draft.external = draft.external.applyChange(edit, commitVersion);
                 case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
                 case CatalogChange.AuditChange _ -> {}
                 case CatalogChange.Precondition precondition ->
@@ -270,8 +270,8 @@ public record Catalog(
     }
 
     /** Returns a value that changes with the name or definition of a view that exists in this version. */
-    public long hashDefinition(long viewId) {
-        return new PreconditionChecker(new CatalogDraft(this, version)).hashDefinition(viewId);
+    public long hashDefinition(long viewId, boolean coversAllComponents) {
+        return new PreconditionChecker(new CatalogDraft(this, version)).hashDefinition(viewId, coversAllComponents);
     }
 
     /** Returns the attributes of a table or view that exists in this version. */

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import gangway.columnar.ClusterVersion;
+import gangway.columnar.SinceVersion;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
 import gangway.columnar.SinceVersion;
@@ -89,10 +91,26 @@ public sealed interface CatalogChange {
             implements Precondition {}
 
     /** {@code definitionHash} is the result of {@link Catalog#hashDefinition}. */
-    record RequireDefinition(long viewId, long definitionHash) implements Precondition {}
+    record RequireDefinition(long viewId, long definitionHash, @SinceVersion(2) boolean coversAllComponents)
+            implements Precondition {}
 
     /** Each view that depends on the relation has one of {@code definitionHashes}. */
-    record RequireDependentViews(long relationId, Set<Long> definitionHashes) implements Precondition {}
+    record RequireDependentViews(long relationId, Set<Long> definitionHashes, @SinceVersion(2) boolean coversAllComponents) implements Precondition {}
+
+    /** The snapshot {@code name} is the one of {@code timeMicros}. */
+    @SinceVersion(2)
+    record RequireSnapshot(String name, long timeMicros) implements Precondition {}
+
+    @SinceVersion(2)
+    record RequireLocation(String name, long creationVersion) implements Precondition {}
+
+    /** The table has not been brought back, renamed or given away since its drop at {@code dropMicros}. Nothing of it need remain. */
+    @SinceVersion(2)
+    record RequireDroppedTable(long tableId, long dropMicros, QualifiedName name, String owner) implements Precondition {}
+
+    /** The worker with {@code workerIndex} has not been dropped, so no other has its name. */
+    @SinceVersion(2)
+    record RequireWorker(int workerIndex) implements Precondition {}
 
     /** Unless {@code userName} is null, the privileges of that user and of the roles count too. */
     record RequireSchemaPrivilege(
@@ -200,7 +218,10 @@ public sealed interface CatalogChange {
     /** Keeps only one summary of the keys that the table's {@link WriteHistory} has, to save heap. The managers issue it. */
     record CoarsenHistory(long tableId) implements StorageChange {}
 
-    /** Makes the rest of its commit retain the removed files of versions up to {@code pinnedVersion}. The managers add it. */
+    /**
+     * Makes the rest of its commit retain the removed files of versions up to {@code pinnedVersion}. The managers add it. If that
+     * includes the commit's own version, a table that it drops is kept for {@code UNDROP} with the commit's changes.
+     */
     record RetainFiles(long pinnedVersion) implements StorageChange {
         public static final RetainFiles NONE = new RetainFiles(-1);
 
@@ -321,7 +342,12 @@ public sealed interface CatalogChange {
     /** It fails with SQLSTATE 40001 unless the snapshot exists and has {@code owner}. */
     record DropSnapshot(String name, String owner) implements HistoryChange {}
 
-    record CreateLocation(String name, String url, String profile) implements ExternalChange {}
+    record CreateLocation(String name, String url, String profile, @SinceVersion(2) boolean setsCreationVersion)
+            implements ExternalChange {
+        public CreateLocation(String name, String url, String profile) {
+            this(name, url, profile, ClusterVersion.isActive(2));
+        }
+    }
 
     record DropLocation(String name) implements ExternalChange {}
 

@@ -25,6 +25,9 @@ public record Epoch(
         Map<Integer, Long> additionMicrosByColumnId,
         boolean isPopulated,
         @SinceVersion(2) @Nullable EarlierNames earlierNames) {
+    /** The start of an epoch that no read can select. It keeps a table for {@code UNDROP} with the changes of the commit that dropped it. */
+    static final long UNREADABLE_START = Long.MAX_VALUE;
+
     static Epoch createCurrent(long startMicros, Table table) {
         return createCurrent(startMicros, table, /* isPopulated= */ true);
     }
@@ -44,6 +47,13 @@ public record Epoch(
     /** Returns whether a column of the epoch's last definition already existed at {@code timeMicros}. */
     boolean hasColumnAt(int columnId, long timeMicros) {
         return additionMicrosByColumnId.getOrDefault(columnId, startMicros) <= timeMicros;
+    }
+
+    boolean isRetained(RetainedTimes times) {
+        boolean isOnlyForUndrop = startMicros == UNREADABLE_START && endMicros < startMicros;
+        return table == null
+                || times.overlapsRange(startMicros, endMicros)
+                || (isOnlyForUndrop && endMicros > times.horizonMicros());
     }
 
     public boolean containsTime(long timeMicros) {

@@ -24,13 +24,13 @@ public record ExternalStorage(Map<String, Location> locations, long lastBackupMi
         return location;
     }
 
-    ExternalStorage applyChange(CatalogChange.ExternalChange change) {
+    ExternalStorage applyChange(CatalogChange.ExternalChange change, long commitVersion) {
         return switch (change) {
-            case CatalogChange.CreateLocation(String name, String url, String profile) -> {
+            case CatalogChange.CreateLocation(String name, String url, String profile, boolean setsCreationVersion) -> {
                 if (locations.containsKey(name)) {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "location \"%s\" already exists".formatted(name));
                 }
-                yield putLocation(new Location(name, url, profile, new ObjectAttributes(User.ADMINISTRATOR_NAME)));
+                yield putLocation(new Location(name, url, profile, new ObjectAttributes(User.ADMINISTRATOR_NAME).withCreationVersion(setsCreationVersion ? commitVersion : 0)));
             }
             case CatalogChange.DropLocation(String name) ->
                 new ExternalStorage(

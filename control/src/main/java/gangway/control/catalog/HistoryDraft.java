@@ -139,6 +139,7 @@ final class HistoryDraft {
         TableHistoryDraft history = findTable(table.getId(), table);
         if (history != null) {
             history.endsEpoch = true;
+            history.droppedTable = catalog.retention.pinnedVersion() >= catalog.version ? table : null;
             // A commit that undrops a table and drops it again adds no epoch, so the earlier one stays recoverable.
             TableHistory stored = tables.get(table.getId());
             TableHistory.Drop earlier = stored == null ? null : stored.drop();
@@ -275,6 +276,12 @@ final class HistoryDraft {
         Table earlier = findBaseTable(history.tableId);
         if (earlier != null) {
             history.epochs.add(current.close(timeMicros, earlier));
+            Table dropped = history.droppedTable;
+            if (dropped != null
+                    && (dropped.dataVersion() != earlier.dataVersion()
+                            || !dropped.definition().columns().equals(earlier.definition().columns()))) {
+                history.epochs.add(Epoch.createCurrent(Epoch.UNREADABLE_START, dropped).close(timeMicros, dropped));
+            }
         }
         Table table = catalog.tables.get(history.tableId);
         if (table != null) {

@@ -62,9 +62,9 @@ final class PreconditionChecker {
                     throw WriteValidator.createConflict("change of the definition of " + required.name());
                 }
             }
-            case CatalogChange.RequireDefinition(long viewId, long definitionHash) -> {
+            case CatalogChange.RequireDefinition(long viewId, long definitionHash, boolean coversAllComponents) -> {
                 QualifiedName name = getName(viewId);
-                if (hashDefinition(viewId) != definitionHash) {
+                if (hashDefinition(viewId, coversAllComponents) != definitionHash) {
                     throw WriteValidator.createConflict("change of the definition of " + name);
                 }
             }
@@ -72,9 +72,32 @@ final class PreconditionChecker {
                 QualifiedName name = getName(required.relationId());
                 for (View view : draft.findDependentViews(name)) {
                     if (!required.definitionHashes()
-                            .contains(hashDefinition(view.definition().id()))) {
+                            .contains(hashDefinition(view.definition().id(), required.coversAllComponents()))) {
                         throw WriteValidator.createConflict("creation or change of a view that depends on " + name);
                     }
+                }
+            }
+            case CatalogChange.RequireSnapshot(String name, long timeMicros) -> {
+                NamedSnapshot snapshot = draft.history.snapshots.get(name);
+                if (snapshot == null || snapshot.timeMicros() != timeMicros) {
+                    throw WriteValidator.createConflict("drop of snapshot " + name);
+                }
+            }
+            case CatalogChange.RequireLocation(String name, long creationVersion) -> {
+                Location location = draft.external.locations().get(name);
+                if (location == null || location.attributes().creationVersion() != creationVersion) {
+                    throw WriteValidator.createConflict("drop of location " + name);
+                }
+            }
+            case CatalogChange.RequireDroppedTable required -> {
+                if (!isDropUnchanged(required)) {
+                    throw WriteValidator.createConflict("change of the dropped table " + required.name());
+                }
+            }
+            case CatalogChange.RequireWorker(int workerIndex) -> {
+                Worker worker = draft.getWorkers().get(workerIndex);
+                if (worker.membership() == Worker.Membership.DROPPED) {
+                    throw WriteValidator.createConflict("drop of worker " + worker.getName());
                 }
             }
             case CatalogChange.RequireSchemaPrivilege required ->
@@ -99,6 +122,19 @@ final class PreconditionChecker {
                 }
             }
         }
+    }
+
+    /** It compares with the committed history, which the transaction's own changes reach only at its end. */
+    private boolean isDropUnchanged(CatalogChange.RequireDroppedTable required) {
+        TableHistory history = draft.history.tables.get(required.tableId());
+        if (history == null) {
+            return draft.tables.get(required.tableId()) == null;
+        }
+        TableHistory.Drop drop = history.drop();
+        return drop != null
+                && drop.timeMicros() == required.dropMicros()
+                && drop.name().equals(required.name())
+                && history.owner().equals(required.owner());
     }
 
     private boolean isLoginValid(CatalogChange.RequireLogin login) {
@@ -147,8 +183,23 @@ final class PreconditionChecker {
     }
 
     /** Identifies dependencies by id, so that renaming one leaves the hash unchanged. The hash is part of the log format. */
-    long hashDefinition(long viewId) {
+    long hashDefinition(long viewId, boolean coversAllComponents) {
         ViewDefinition view = requireNonNull(draft.views.get(viewId)).definition();
+        if (!coversAllComponents) {
+            return hashVersion1Components(view);
+        }
+        ViewDefinition resolved = view;
+        for (QualifiedName name : view.dependencies()) {
+            Long relationId = draft.relationIds.get(name);
+            if (relationId != null) {
+                resolved = resolved.applyRename(name, new QualifiedName("", relationId.toString()));
+            }
+        }
+        return RecordHasher.hashValue(resolved);
+    }
+
+    /** Replays the rule of cluster version 1, and must not change. */
+    private long hashVersion1Components(ViewDefinition view) {
         Hasher hasher = Hashing.murmur3_128().newHasher().putLong(view.id());
         putText(hasher, view.name().schema());
         putText(hasher, view.name().name());

@@ -26,6 +26,10 @@ final class TableHistoryDraft {
     long lastAlterMicros;
     TableHistory.@Nullable Drop drop;
 
+    /** The table as the commit has dropped it, if the commit retains the files of its own writes. */
+    @Nullable
+    Table droppedTable;
+
     boolean endsEpoch;
 
     /** Whether the set of files that the history or the table lists may have shrunk. */
@@ -90,7 +94,7 @@ final class TableHistoryDraft {
             heldByteCount = 0;
             RetainedTimes times = CatalogHistory.listRetainedTimes(snapshots, tableId, horizonMicros);
             changesFiles |= epochs.removeIf(
-                    epoch -> epoch.table() != null && !times.overlapsRange(epoch.startMicros(), epoch.endMicros()));
+                    epoch -> !epoch.isRetained(times));
             for (ListIterator<Epoch> iterator = epochs.listIterator(); iterator.hasNext(); ) {
                 Epoch epoch = iterator.next();
                 RetainedTimes epochTimes = times.startAt(epoch.startMicros());

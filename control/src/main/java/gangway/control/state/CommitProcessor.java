@@ -141,8 +141,29 @@ final class CommitProcessor {
     /** Makes a commit that may remove files retain them. Only the leader learns whether it reaches every log. */
     private void prependRetention(List<CatalogChange> changes) {
         if (context.ruleVersion > 1 && Iterables.any(changes, CommitProcessor::mayRemoveFiles)) {
-            changes.addFirst(new CatalogChange.RetainFiles(catalogs.getCatalog().version()));
+            boolean includesOwnWrites = context.clusterVersion >= 2 && dropsChangedTable(changes);
+            changes.addFirst(
+                    new CatalogChange.RetainFiles(catalogs.getCatalog().version() + (includesOwnWrites ? 1 : 0)));
         }
+    }
+
+    /** Returns whether {@code changes} drop a committed table after they have changed its rows or columns. */
+    private boolean dropsChangedTable(List<CatalogChange> changes) {
+        Set<Long> changedTableIds = new HashSet<>();
+        for (CatalogChange change : changes) {
+            if (change instanceof CatalogChange.AppendWrite write) {
+                changedTableIds.add(write.tableId());
+            } else if (change instanceof CatalogChange.TruncateTable(long tableId)) {
+                changedTableIds.add(tableId);
+            } else if (change instanceof CatalogChange.AlterTable alter) {
+                changedTableIds.add(alter.definition().id());
+            } else if (change instanceof CatalogChange.DropRelation(long relationId)
+                    && changedTableIds.contains(relationId)
+                    && catalogs.getCatalog().tables().containsKey(relationId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The commits of release 0.5.0 and earlier propose no time, so their replay leaves the clock stopped. */

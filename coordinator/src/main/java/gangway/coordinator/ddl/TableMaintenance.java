@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.coordinator.state.Preconditions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -60,6 +61,7 @@ final class TableMaintenance {
         requireColumns(statement, tables);
         if (statement.options().contains("vacuum")) {
             vacuumTables(
+                    access,
                     tables,
                     listDroppedTableIds(statement, tables),
                     statement.options().contains("full"));
@@ -150,24 +152,30 @@ final class TableMaintenance {
     }
 
     /** Erases the history, marks the shards that have deleted rows or, if {@code isFull}, all shards, and waits for their compaction. */
-    private void vacuumTables(List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
+    private void vacuumTables(AccessControl plannedAccess, List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         Map<Long, Table> markedTables = new TreeMap<>();
         List<Long> copiedIds =
-                rewriteTables(Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
+                rewriteTables(plannedAccess, Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
         // A copy that starts later has none of the deleted rows, so one repetition suffices.
         if (!copiedIds.isEmpty()) {
-            rewriteTables(copiedIds, List.of(), isFull, markedTables);
+            rewriteTables(plannedAccess, copiedIds, List.of(), isFull, markedTables);
         }
+        AccessControl access = session.createCatalogView(controlPlane.getCatalog(), session.getSettings()).getAccess();
         List<CatalogChange> erasures = markedTables.values().stream()
-                .filter(this::hasMarkedHistory)
+                .filter(table -> hasMarkedHistory(table, access))
                 .<CatalogChange>map(table -> new CatalogChange.EraseHistory(table.getId()))
                 .toList();
         if (!erasures.isEmpty()) {
-            session.getCancellation().awaitFuture(controlPlane.commitTransaction(erasures, List.of()));
+            var _ = commitChanges(access, erasures);
         }
+    }
+
+    private Catalog commitChanges(AccessControl access, List<CatalogChange> changes) {
+        return session.getCancellation()
+                .awaitFuture(controlPlane.commitTransaction(Preconditions.guardChanges(access, changes), List.of()));
     }
 
     /**
@@ -175,13 +183,13 @@ final class TableMaintenance {
      * rows that were deleted while it ran.
      */
     private List<Long> rewriteTables(
-            List<Long> tableIds, List<Long> droppedTableIds, boolean isFull, Map<Long, Table> markedTables) {
+            AccessControl access, List<Long> tableIds, List<Long> droppedTableIds, boolean isFull, Map<Long, Table> markedTables) {
         List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
         for (long tableId : tableIds) {
             marks.add(new CatalogChange.EraseHistory(tableId));
             marks.add(new CatalogChange.RequestRewrite(tableId, isFull));
         }
-        Catalog catalog = session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+        Catalog catalog = commitChanges(access, marks);
         for (long tableId : tableIds) {
             Table marked = catalog.tables().get(tableId);
             if (marked != null) {
@@ -208,9 +216,10 @@ final class TableMaintenance {
     }
 
     /** Returns whether an epoch has ended during the rewrite of {@code marked}, and keeps files that it had not yet replaced. */
-    private boolean hasMarkedHistory(Table marked) {
-        TableHistory history = controlPlane.getCatalog().history().tables().get(marked.getId());
+    private boolean hasMarkedHistory(Table marked, AccessControl access) {
+        TableHistory history = access.catalog().history().tables().get(marked.getId());
         return history != null
+                && access.identity().canActFor(history.owner())
                 && history.epochs().stream()
                         .map(Epoch::table)
                         .anyMatch(ended -> ended != null

@@ -32,7 +32,8 @@ record TableRestoration(SessionState session, QueryRunner queries) {
         BoundPastTable past = requireNonNull(queries.createResolver(view)
                 .findPastTable(table.name(), ReadPoints.analyzeVersion(statement.version()), null));
         String name = Identifiers.quoteName(table.name());
-        if (queries.runWrite(queries.analyzeQuery("DELETE FROM " + name, List.of()), List.of()) == 0) {
+        queries.runWrite(queries.analyzeQuery("DELETE FROM " + name, List.of()), List.of());
+        if (!session.getTransaction().deletesCommittedRows(table.id())) {
             // Without a deleted row in common, two restores would both commit, and each row would exist twice.
             session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
         }

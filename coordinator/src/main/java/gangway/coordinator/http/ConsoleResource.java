@@ -140,11 +140,9 @@ final class ConsoleResource {
             throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be an administrator to alter a team");
         }
         Catalog before = controlPlane.getCatalog();
-        List<CatalogChange> changes = new ArrayList<>(
-                new Preconditions(new AccessControl(identity, before, !authenticator.isPasswordRequired()), before)
-                        .toList());
         StatementAuditLog.logStatement(identity, sql);
-        changes.addAll(parseTeamChanges(name, fields));
+        List<CatalogChange> changes = Preconditions.guardChanges(
+                new AccessControl(identity, before, !authenticator.isPasswordRequired()), parseTeamChanges(name, fields));
         CommandFuture commit = controlPlane.commitTransaction(changes, List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.

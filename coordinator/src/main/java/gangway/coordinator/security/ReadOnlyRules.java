@@ -37,6 +37,7 @@ public final class ReadOnlyRules {
             case CatalogChange.TruncateTable truncate -> isTemporary(catalog, truncate.tableId());
             case CatalogChange.SetStatistics analysis -> isTemporary(catalog, analysis.tableId());
             case CatalogChange.RequestRewrite rewrite -> isTemporary(catalog, rewrite.tableId());
+            case CatalogChange.EraseHistory erasure -> isTemporary(catalog, erasure.tableId());
             case CatalogChange.LinkColumn link -> isTemporary(catalog, link.tableId());
             case CatalogChange.SetPassword update -> update.userName().equals(identity.userName());
             case CatalogChange.SetUserSettings update -> update.userName().equals(identity.userName());

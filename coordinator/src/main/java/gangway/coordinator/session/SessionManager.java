@@ -144,6 +144,8 @@ public final class SessionManager {
             PreparedQuery.WriteTarget target = prepared.findWriteTarget();
             if (target != null) {
                 session.getTransaction().requireWritable(target.operation().name());
+                // A refresh must not remove the rows of one that commits while it runs.
+                session.getTransaction().recordUse(List.of(target.table()));
                 session.getTransaction()
                         .requireWritePrivileges(
                                 target.table().id(), invocation.query().listWritePrivileges());

@@ -1,5 +1,9 @@
 package gangway.coordinator.state;
 
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.TableHistory;
+import gangway.control.catalog.NamedSnapshot;
+import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -39,6 +43,7 @@ public final class Preconditions {
     private final Catalog catalog;
     private final Catalog committed;
     private final List<Precondition> preconditions = new ArrayList<>();
+    private final boolean isVersion2Active = ClusterVersion.isActive(2);
     private boolean needsTeam = true;
     private boolean needsWriteAccess;
 
@@ -53,6 +58,13 @@ public final class Preconditions {
         this.committed = committed;
         identity = access.identity();
         catalog = access.catalog();
+    }
+
+    /** Returns {@code changes} after their preconditions, for a commit outside a transaction. All were planned on the committed catalog of {@code access}. */
+    public static List<CatalogChange> guardChanges(AccessControl access, List<CatalogChange> changes) {
+        Preconditions preconditions = new Preconditions(access, access.catalog());
+        changes.forEach(preconditions::addChange);
+        return ImmutableList.copyOf(Iterables.concat(ImmutableSet.copyOf(preconditions.toList()), changes));
     }
 
     /** Returns the conditions on the transaction's user, and those that were added. */
@@ -132,13 +144,26 @@ public final class Preconditions {
             case CatalogChange.RequestRewrite rewrite -> requireRelationOwner(rewrite.tableId());
             case CatalogChange.SetHistoryRetention retention -> requireRelationOwner(retention.tableId());
             case CatalogChange.LinkColumn link -> requireRelationOwner(link.tableId());
-            case CatalogChange.UndropTable(CatalogChange.CreateTable creation) ->
+            case CatalogChange.UndropTable(CatalogChange.CreateTable creation) -> {
+                requireDroppedTable(creation.definition().id());
                 requireTargetSchema(creation.definition().name().schema());
-            // The catalog checks the owners that these name or imply. That of a dropped table can only become the
-            // administrator.
-            case CatalogChange.CreateSnapshot _, CatalogChange.DropSnapshot _, CatalogChange.EraseHistory _ -> {}
-            case CatalogChange.AlterLocationAttributes alter -> requireNamedTeam(alter.change());
-            case CatalogChange.CreateLocation _, CatalogChange.DropLocation _, CatalogChange.RecordBackup _ -> {}
+            }
+            case CatalogChange.EraseHistory(long tableId) -> {
+                if (catalog.hasRelation(tableId)) {
+                    requireRelationOwner(tableId);
+                }
+                requireDroppedTable(tableId);
+            }
+            // The catalog checks the owner of each table.
+            case CatalogChange.CreateSnapshot create -> create.schemas().forEach(this::requireUsableSchema);
+            case CatalogChange.DropSnapshot drop -> requireSnapshot(drop.name());
+            case CatalogChange.AlterLocationAttributes alter -> {
+                requireLocation(alter.name());
+                requireNamedTeam(alter.change());
+            }
+            case CatalogChange.DropLocation(String name) -> requireLocation(name);
+            case CatalogChange.DrainWorker(String name) -> requireWorker(name);
+            case CatalogChange.DropWorker drop -> requireWorker(drop.name());
             case CatalogChange.AlterTeam alter -> requireTeam(alter.name());
             case CatalogChange.SetTeamPaused pause -> requireTeam(pause.name());
             case CatalogChange.AllowSchemaCreation allow -> requireTeam(allow.team());
@@ -154,7 +179,7 @@ public final class Preconditions {
             // It sets only the password of the transaction's own user, which needs no privilege.
             case CatalogChange.SetPassword _ -> needsTeam = false;
             // These depend on nothing that their statement saw.
-            case CatalogChange.CreateTeam _, CatalogChange.DrainWorker _, CatalogChange.DropWorker _ -> {}
+            case CatalogChange.CreateTeam _, CatalogChange.CreateLocation _, CatalogChange.RecordBackup _ -> {}
             case CatalogChange.AppendWrite _,
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.LayoutStep _,
@@ -246,6 +271,50 @@ public final class Preconditions {
         }
     }
 
+    private void requireUsableSchema(String name) {
+        requireSchema(name);
+        if (!identity.isAdministrator() && !access.isOpenSchema(name)) {
+            preconditions.add(
+                    new CatalogChange.RequireSchemaPrivilege(identity.team(), name, Privilege.USAGE, identity.userName()));
+        }
+    }
+
+    /** Skips a snapshot that the transaction has created. */
+    private void requireSnapshot(String name) {
+        NamedSnapshot snapshot = catalog.history().snapshots().get(name);
+        if (isVersion2Active
+                && snapshot != null
+                && snapshot.timeMicros() <= committed.history().clock().timeMicros()) {
+            preconditions.add(new CatalogChange.RequireSnapshot(name, snapshot.timeMicros()));
+        }
+    }
+
+    /** Skips a location that the transaction has created. */
+    private void requireLocation(String name) {
+        long creationVersion = catalog.external().requireLocation(name).attributes().creationVersion();
+        if (isVersion2Active && creationVersion <= committed.version()) {
+            preconditions.add(new CatalogChange.RequireLocation(name, creationVersion));
+        }
+    }
+
+    /** Skips a table that no committed transaction has dropped. */
+    private void requireDroppedTable(long tableId) {
+        TableHistory history = committed.history().tables().get(tableId);
+        TableHistory.Drop drop = history == null ? null : history.drop();
+        if (isVersion2Active && history != null && drop != null) {
+            preconditions.add(
+                    new CatalogChange.RequireDroppedTable(tableId, drop.timeMicros(), drop.name(), history.owner()));
+        }
+    }
+
+    private void requireWorker(String name) {
+        for (Worker worker : catalog.workers()) {
+            if (isVersion2Active && worker.getName().equals(name) && worker.membership() != Worker.Membership.DROPPED) {
+                preconditions.add(new CatalogChange.RequireWorker(worker.index()));
+            }
+        }
+    }
+
     private void requireCreation(String schema, String owner) {
         requireTeam(owner);
         requireTargetSchema(schema);
@@ -309,7 +378,7 @@ public final class Preconditions {
             TableDefinition table = catalog.findTable(relationId);
             preconditions.add(
                     table == null
-                            ? new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId))
+                            ? new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId, isVersion2Active), isVersion2Active)
                             : new CatalogChange.RequireColumns(relationId, table.name(), table.getTypesByColumnId()));
         }
     }
@@ -320,8 +389,8 @@ public final class Preconditions {
                     relationId,
                     catalog.findDependentViews(name).stream()
                             .map(view ->
-                                    catalog.hashDefinition(view.definition().id()))
-                            .collect(ImmutableSet.toImmutableSet())));
+                                    catalog.hashDefinition(view.definition().id(), isVersion2Active))
+                            .collect(ImmutableSet.toImmutableSet()), isVersion2Active));
         }
     }
 

@@ -111,6 +111,7 @@ final class TableGuards {
                 tableId, new CatalogChange.RequireUnchanged(tableId, schemaVersion, catalogVersion));
     }
 
+    /** The switch has no default, so that a new kind of change to a table does not compile until it is decided here. */
     static Collection<Long> listAffectedIds(CatalogChange change, Catalog catalog) {
         return switch (change) {
             case CatalogChange.AlterTable alter -> List.of(alter.definition().id());
@@ -118,7 +119,31 @@ final class TableGuards {
             case CatalogChange.DropRelation drop -> List.of(drop.relationId());
             case CatalogChange.RenameSchema rename ->
                 catalog.getRelationIdsInSchema(rename.name()).values();
-            default -> List.of();
+            // These remove no current row, and leave the definitions of tables as they are.
+            case CatalogChange.CreateSchema _,
+                    CatalogChange.DropSchema _,
+                    CatalogChange.AlterSchemaAttributes _,
+                    CatalogChange.CreateTable _,
+                    CatalogChange.CreateView _,
+                    CatalogChange.AlterView _,
+                    CatalogChange.AlterRelationAttributes _,
+                    CatalogChange.RequireUnchanged _,
+                    CatalogChange.SetStatistics _,
+                    CatalogChange.RequestRewrite _,
+                    CatalogChange.TrimHistory _,
+                    CatalogChange.CoarsenHistory _,
+                    CatalogChange.RetainFiles _,
+                    CatalogChange.ReleaseFiles _,
+                    CatalogChange.AssignShard _,
+                    CatalogChange.ReportFiles _,
+                    CatalogChange.HistoryChange _,
+                    CatalogChange.ExternalChange _,
+                    CatalogChange.MembershipChange _,
+                    CatalogChange.AuditChange _,
+                    CatalogChange.Precondition _ ->
+                List.of();
+            // These carry the versions that they have read.
+            case CatalogChange.AppendWrite _, CatalogChange.LayoutStep _ -> List.of();
         };
     }
 }

@@ -154,6 +154,13 @@ public final class Transaction {
         return changes.hasSchemaAfterChanges(schema, hasSchemaBefore);
     }
 
+    /** Returns whether a write deletes a row of the table that this transaction has not added itself. */
+    public boolean deletesCommittedRows(long tableId) {
+        return Iterables.any(
+                Iterables.filter(listChanges(), CatalogChange.AppendWrite.class),
+                write -> write.tableId() == tableId && !write.footprint().deletedIdsByShard().isEmpty());
+    }
+
     /** Returns the names that the changes give to temporary relations. */
     List<String> listTemporaryNames() {
         return changes.listTemporaryNames();
