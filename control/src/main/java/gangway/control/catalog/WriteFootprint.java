@@ -37,6 +37,11 @@ public record WriteFootprint(
         return new WriteFootprint(readVersion, Map.of(), hasInsertions, null, null, false);
     }
 
+    public WriteFootprint withReadVersion(long newReadVersion) {
+        return new WriteFootprint(
+                newReadVersion, deletedIdsByShard, hasInsertions, mergeKeyColumnIds, mergeKeys, inheritsRewriteMarks);
+    }
+
     /** Returns a footprint that suits a log entry, and that has at least the conflicts of this one. */
     public WriteFootprint limitSize() {
         Map<Integer, byte[]> limited = new TreeMap<>(deletedIdsByShard);

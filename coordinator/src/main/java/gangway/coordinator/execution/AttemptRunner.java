@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.columnar.ErrorKind;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -254,7 +255,12 @@ final class AttemptRunner implements Attempt.Listener {
                         grant.grantIndex(),
                         handle.getReadSet().catalogVersion(),
                         result.reports());
-                failure = findConflict(write, result.reports());
+                Catalog checkedCatalog = statement.getCatalog();
+                failure = findConflict(write, checkedCatalog, result.reports());
+                if (failure == null && statement.getSpecification().transaction().tableSnapshot() != null) {
+                    // Once that snapshot is released, the managers keep only the commits that follow the grant.
+                    write = write.withReadVersion(checkedCatalog.version());
+                }
             } else if (failure != null && writeNode != null) {
                 failure = hideUnreadableKey(failure, writeNode.table().id(), attempt.getCatalog());
             }
@@ -289,17 +295,20 @@ final class AttemptRunner implements Attempt.Listener {
     }
 
     /** Finds a write whose commit is already certain to fail, while it can still be repeated. */
-    private @Nullable FailureCause findConflict(WriteResult write, List<QueryReport> reports) {
+    private @Nullable FailureCause findConflict(WriteResult write, Catalog base, List<QueryReport> reports) {
         TransactionView transaction = statement.getSpecification().transaction();
         if (transaction.snapshot() != null) {
             return null; // Another attempt would read the same version.
         }
         try {
-            Catalog base = statement.getCatalog();
             List<CatalogChange> changes = transaction.appendWrite(write);
             StorageLimits.checkChanges(base, changes, transaction.overlay().apply(base, changes));
             return null;
         } catch (SqlException exception) {
+            if (transaction.tableSnapshot() != null && exception.getError().kind() == ErrorKind.WRITE_CONFLICT) {
+                // Its statements have been answered, so they cannot run after the other commit.
+                return new FailureCause.StatementError(exception.getError());
+            }
             return FailureCause.fromCommitError(WriteResult.addDiskErrors(exception.getError(), reports));
         }
     }

@@ -17,13 +17,27 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the completed pin of a {@code REPEATABLE READ} transaction, or null to read the latest version
  * @param areWritesOpen false once the managers have aborted one of the writes, whose files are then deleted
  * @param overlay applies changes to a committed catalog
+ * @param tableSnapshot what a buffered write reads if its table has changed since, or null
  */
 public record TransactionView(
         List<CatalogChange> changes,
         @Nullable SnapshotPin snapshot,
         BooleanSupplier areWritesOpen,
-        BiFunction<Catalog, List<CatalogChange>, Catalog> overlay) {
+        BiFunction<Catalog, List<CatalogChange>, Catalog> overlay,
+        @Nullable TableSnapshot tableSnapshot) {
     public static final TransactionView EMPTY = new TransactionView(List.of(), null, () -> true, Catalog::applyChanges);
+
+    public TransactionView(
+            List<CatalogChange> changes,
+            @Nullable SnapshotPin snapshot,
+            BooleanSupplier areWritesOpen,
+            BiFunction<Catalog, List<CatalogChange>, Catalog> overlay) {
+        this(changes, snapshot, areWritesOpen, overlay, null);
+    }
+
+    public TransactionView withTableSnapshot(@Nullable TableSnapshot newTableSnapshot) {
+        return new TransactionView(changes, snapshot, areWritesOpen, overlay, newTableSnapshot);
+    }
 
     /** Returns the changes that the transaction has once {@code write} is part of it. */
     List<CatalogChange> appendWrite(WriteResult write) {
@@ -37,10 +51,11 @@ public record TransactionView(
                     SqlState.SERIALIZATION_FAILURE,
                     "an earlier write of the transaction was lost, because its ticket was cancelled or its coordinator's lease expired");
         }
-        if (snapshot == null) {
+        SnapshotPin pin = tableSnapshot != null && tableSnapshot.isOutdated(latest) ? tableSnapshot.pin() : snapshot;
+        if (pin == null) {
             return latest;
         }
-        snapshot.checkHeld();
-        return snapshot.catalog.resultNow().withMembership(latest);
+        pin.checkHeld();
+        return pin.catalog.resultNow().withMembership(latest);
     }
 }

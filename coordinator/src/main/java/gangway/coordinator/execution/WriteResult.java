@@ -112,6 +112,23 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 insertedRowCount + deletedRowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
     }
 
+    /** Returns this write as if it had read {@code readVersion}. It must have no conflict up to that version. */
+    WriteResult withReadVersion(long readVersion) {
+        List<CatalogChange> advancedChanges = changes.stream()
+                .map(change -> change instanceof CatalogChange.AppendWrite write
+                        ? new CatalogChange.AppendWrite(
+                                write.tableId(),
+                                write.schemaVersion(),
+                                write.writeId(),
+                                write.isCompaction(),
+                                write.shards(),
+                                write.statistics(),
+                                write.footprint().withReadVersion(readVersion))
+                        : change)
+                .toList();
+        return new WriteResult(rowCount, advancedChanges, writeIds);
+    }
+
     /** Adds the cause to the message of a write that has too few replicas because their disks refused it. */
     static SqlError addDiskErrors(SqlError error, List<QueryReport> reports) {
         List<String> diskErrors = reports.stream()

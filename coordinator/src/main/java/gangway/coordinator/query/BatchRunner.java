@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.plan.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -75,7 +76,10 @@ public final class BatchRunner {
                         .getWriteTarget()
                         .operation()
                         .name());
-        if (!buffer.hasRows(statements.getFirst().query().getWriteTarget().table())) {
+        AnalyzedQuery first = statements.getFirst().query();
+        TableDefinition table = first.getWriteTarget().table();
+        boolean isSynchronized = ChangeTemplate.isPredictable(first) && buffer.prepareUpserts(table);
+        if (!isSynchronized && !buffer.hasRows(table)) {
             session.synchronizeCatalog();
         }
         CatalogView view = session.getCatalogView();

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -31,7 +32,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ChangeInput} under one ticket, and gives each of its statements its outcome. */
-record ChangeRunner(SessionState session, TicketClient tickets) {
+record ChangeRunner(SessionState session, TicketClient tickets, @Nullable TableSnapshot tableSnapshot) {
+    ChangeRunner(SessionState session, TicketClient tickets) {
+        this(session, tickets, null);
+    }
+
     /** Runs an {@code INSERT} whose {@code rows} the coordinator has computed. It returns rows in that order. */
     WriteOutcome runInsert(QueryInvocation invocation, Batch rows) {
         AnalyzedQuery query = invocation.query();
@@ -125,6 +130,7 @@ record ChangeRunner(SessionState session, TicketClient tickets) {
                 statements.getFirst().sql(),
                 work,
                 input.getTable(),
+                tableSnapshot,
                 view -> queries.forEach(query -> query.checkPrivileges(query.selectView(session, view))))) {
             long _ = tickets.awaitWrite(handle, List.copyOf(privileges));
             return input.onlyInserts()

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
  * per row; buffering them makes the batch one ticket and one file per shard. It also takes the upserts of one table whose
- * outcome is {@linkplain ChangeTemplate#isPredictable predictable}.
+ * outcome is {@linkplain ChangeTemplate#isPredictable predictable}. Those are stored as of a {@link TableSnapshot}, unless they are
+ * the only statement of their transaction, which takes effect at its commit.
  */
 final class InsertBuffer {
     private static final long MAX_BUFFERED_BYTES = 64L << 20;
@@ -33,12 +35,17 @@ final class InsertBuffer {
 
     private static final int MAX_UPSERT_SHAPE_COUNT = 64;
 
+    /** The JDBC driver divides one call into batches of about 256 statements. */
+    private static final int MIN_DIVIDED_BATCH_SIZE = 200;
+
     /** {@code queries} has each analysis once. Each row of {@code input} is one statement. */
     private record Upserts(ChangeInput input, List<AnalyzedQuery> queries, EvaluationContext context) {}
 
     private final SessionState session;
     private @Nullable Upserts upserts;
     private long upsertBytes;
+    private @Nullable TableSnapshot snapshot;
+    private int lastUpsertBatchSize;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
     private final SessionMemory memory;
@@ -72,6 +79,27 @@ final class InsertBuffer {
         flushIfFull();
     }
 
+    /**
+     * Precedes {@link #appendUpserts}, and returns whether it has synchronized the catalog replica. Upserts share a snapshot only while
+     * no other transaction changes their table, or else they would conflict with a commit that preceded them. Those that follow a large
+     * batch always share it, so that concurrent feeds do not divide each other's writes.
+     */
+    boolean prepareUpserts(TableDefinition table) {
+        if (session.getTransaction().hasSnapshot()
+                || (snapshot != null
+                        && snapshot.tableId() == table.id()
+                        && (lastUpsertBatchSize >= MIN_DIVIDED_BATCH_SIZE
+                                || !snapshot.isOutdated(session.getServices().getControlPlane().getCatalog())))) {
+            return false;
+        }
+        if (snapshot != null) {
+            flushRows();
+        }
+        session.reportMissingLeader();
+        snapshot = session.getTransaction().takeTableSnapshot(table.id(), session.getLatestIdentity().team());
+        return true;
+    }
+
     /** Takes the checked rows of {@code statements}. */
     @SuppressWarnings(
             "ReferenceEquality") // Statements that differ only in their values share the analysis of the plan cache.
@@ -79,6 +107,10 @@ final class InsertBuffer {
         if (upserts != null && !upserts.input().getTable().equals(input.getTable())) {
             flushRows();
         }
+        if (snapshot == null || snapshot.tableId() != input.getTable().id()) {
+            var _ = prepareUpserts(input.getTable());
+        }
+        lastUpsertBatchSize = statements.size();
         if (upserts == null) {
             upserts = new Upserts(new ChangeInput(input.getTable()), new ArrayList<>(), context);
         }
@@ -112,18 +144,19 @@ final class InsertBuffer {
     }
 
     void flushRows() {
-        for (TableRows tableRows : rowsByTableId.values()) {
-            tickets.insertRows(
-                    tableRows.sql(), tableRows.table(), tableRows.rows().build());
-        }
+        // These go first, because the later writes of the transaction may not apply to the version of their snapshot.
         if (upserts != null) {
-            var _ = new ChangeRunner(session, tickets)
+            var _ = new ChangeRunner(session, tickets, session.getTransaction().isSingleStatement() ? null : snapshot)
                     .storeChanges(
                             upserts.input(),
                             upserts.queries(),
                             ChangeInput.Output.NOTHING,
                             upserts.context(),
                             requireNonNull(allocation));
+        }
+        for (TableRows tableRows : rowsByTableId.values()) {
+            tickets.insertRows(
+                    tableRows.sql(), tableRows.table(), tableRows.rows().build());
         }
         discardRows();
     }
@@ -133,6 +166,11 @@ final class InsertBuffer {
         bufferedBytes = 0;
         upserts = null;
         upsertBytes = 0;
+        lastUpsertBatchSize = 0;
+        if (snapshot != null) {
+            snapshot.release().run();
+            snapshot = null;
+        }
         if (allocation != null) {
             allocation.close();
             allocation = null;

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -227,6 +228,16 @@ final class TicketClient {
             QuerySpecification.Work work,
             @Nullable TableDefinition table,
             Consumer<CatalogView> authorization) {
+        return submitWork(sql, work, table, null, authorization);
+    }
+
+    /** Like the other overload, for work that reads {@code tableSnapshot}, unless that is null. */
+    QueryHandle submitWork(
+            String sql,
+            QuerySpecification.Work work,
+            @Nullable TableDefinition table,
+            @Nullable TableSnapshot tableSnapshot,
+            Consumer<CatalogView> authorization) {
         CatalogView view = session.getCatalogView();
         Settings settings = session.getSettings();
         return submitSpecification(new QuerySpecification(
@@ -244,7 +255,7 @@ final class TicketClient {
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
                 List.of(),
-                session.getTransaction().captureView(),
+                session.getTransaction().captureView().withTableSnapshot(tableSnapshot),
                 settings.getStatementTimeoutMillis(),
                 work,
                 catalog -> {

@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
@@ -196,6 +197,12 @@ public final class Transaction {
 
     public boolean hasSnapshot() {
         return catalogs.hasSnapshot();
+    }
+
+    /** Pins the latest version, which the catalog replica then includes. The caller releases the result. */
+    public TableSnapshot takeTableSnapshot(long tableId, String teamName) {
+        TransactionSnapshot snapshot = catalogs.pinLatestVersion(teamName);
+        return new TableSnapshot(tableId, snapshot.pin(), snapshot::close);
     }
 
     boolean hasAccessedData() {

@@ -127,14 +127,18 @@ final class TransactionCatalog {
     }
 
     void takeSnapshot(String teamName) {
+        snapshot = pinLatestVersion(teamName);
+        invalidateCache();
+    }
+
+    TransactionSnapshot pinLatestVersion(String teamName) {
         Team team = controlPlane.getCatalog().teams().get(teamName);
-        snapshot = TransactionSnapshot.takeSnapshot(
+        return TransactionSnapshot.takeSnapshot(
                 controlPlane,
                 cancellation,
                 snapshotMemory,
                 teamName,
                 (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis());
-        invalidateCache();
     }
 
     void closeSnapshot() {
