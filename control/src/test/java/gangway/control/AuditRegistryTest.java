@@ -114,6 +114,21 @@ final class AuditRegistryTest {
     }
 
     @Test
+    void recordsSuccessOfReadWhoseReleaseCameAfterTheLease() {
+        first.performEffects(first.controller.sendCommand(new Command.FinalizeUpgrade(2)));
+        long ticketId = first.submitTicket(createRead(7, "a"), 1);
+        first.setConnected(false);
+        first.releaseTicket(ticketId);
+        sendReport(first, new StatementReport(7, null, new StatementReport.End(null, 5L, 1)));
+        cluster.advanceTime(EXPIRY_MILLIS);
+        first.setConnected(true);
+        cluster.advanceTime(EXPIRY_MILLIS);
+
+        assertThat(cluster.getState(ticketId)).isEqualTo(TicketState.FAILED);
+        assertThat(listRecords().getLast().end()).isEqualTo(new StatementReport.End(null, 5L, 1));
+    }
+
+    @Test
     void failedCommitReportsNothing() {
         CatalogChange report = new CatalogChange.ReportStatements(
                 List.of(new StatementReport(1, describeStatement(1, "a", "DDL"), SUCCESS)));

@@ -18,7 +18,7 @@ public record StatementReport(
      * How a statement has ended for its client.
      *
      * @param error null if the coordinator saw none; the outcome is then that of the last ticket, if there is one
-     * @param rowCount null if the last ticket has the count
+     * @param rowCount null if the last ticket has the count. A read has one if its client got all rows, whatever became of its ticket.
      * @param statementCount above 1 for a batch of statements that were stored as one write
      */
     public record End(@Nullable SqlError error, @Nullable Long rowCount, long statementCount) {}

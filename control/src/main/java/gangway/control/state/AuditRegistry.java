@@ -208,7 +208,7 @@ public final class AuditRegistry {
                     new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the query history had no room for the team's rows"),
                     null,
                     count);
-            outbox.addRecord(statement.createRecord(context.wallTimeMillis));
+            outbox.addRecord(statement.createRecord(context.wallTimeMillis, context.clusterVersion));
         });
         omittedCountsByTeam.clear();
     }
@@ -300,7 +300,7 @@ public final class AuditRegistry {
         outbox.addBytes(statement.details.actor(), -statement.countHeldBytes());
         update.accept(statement);
         if (statement.liveTicketCount == 0 && (statement.end != null || statement.isOrphaned)) {
-            outbox.addRecord(statement.createRecord(context.wallTimeMillis));
+            outbox.addRecord(statement.createRecord(context.wallTimeMillis, context.clusterVersion));
             statement.hasRecord = true;
             if (statement.end != null) {
                 statementsByKey.remove(statement.details.key());

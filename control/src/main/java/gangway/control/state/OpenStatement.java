@@ -96,10 +96,12 @@ public final class OpenStatement {
         return liveTicketCount > 0 || hasRecord ? 0 : details.estimateBytes();
     }
 
-    AuditRecord createRecord(long finishedAtMillis) {
+    AuditRecord createRecord(long finishedAtMillis, int clusterVersion) {
         SqlError error = end == null ? null : end.error();
-        if (error == null) {
-
+        // The lease may have expired between the end of a read's attempt and its release, which fails only the ticket.
+        boolean isCompleteRead =
+                clusterVersion >= 2 && end != null && end.rowCount() != null && details.tablesWritten().isEmpty();
+        if (error == null && !isCompleteRead) {
             error = lastTicket == null ? null : lastTicket.error();
         }
         // A ticket shows that a read has succeeded, but only a commit or a report shows that a change has.

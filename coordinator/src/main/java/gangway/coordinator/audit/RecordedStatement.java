@@ -37,6 +37,10 @@ final class RecordedStatement {
     @Nullable
     Long bufferedRowCount;
 
+    /** Set once the client has been given all rows of the statement's ticket. */
+    @Nullable
+    Long resultRowCount;
+
     long statementCount = 1;
 
     /** The latest details that were sent, and whether the managers are known to have them. */

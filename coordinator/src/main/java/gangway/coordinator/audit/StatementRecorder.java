@@ -1,5 +1,6 @@
 package gangway.coordinator.audit;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -236,6 +237,12 @@ public final class StatementRecorder {
         }
     }
 
+    /** Returns what takes the row count of the current statement's result, if that is read to its end. */
+    public LongConsumer trackResult() {
+        RecordedStatement statement = current;
+        return statement == null ? _ -> {} : rowCount -> statement.resultRowCount = rowCount;
+    }
+
     public boolean hasTicket() {
         RecordedStatement statement = current;
         return statement != null && statement.hasTicket;
@@ -279,7 +286,11 @@ public final class StatementRecorder {
             return;
         }
         if (!statement.isTransactional) {
-            reportEnd(statement, statement.isExecuted() ? null : ROLLED_BACK, statement.isSensitive);
+            // The loss of this coordinator would fail a ticket whose success the managers have yet to learn.
+            reportEnd(
+                    statement,
+                    statement.isExecuted() ? null : ROLLED_BACK,
+                    statement.isSensitive || statement.resultRowCount != null);
         } else if (statement.bufferedRowCount == null || statement.tablesWritten.size() != 1) {
             holdStatement(statement);
         } else {
@@ -420,7 +431,7 @@ public final class StatementRecorder {
         return new StatementReport(
                 statement.key,
                 statement.isDelivered.getAsBoolean() && details.equals(statement.sentDetails) ? null : details,
-                new StatementReport.End(error, statement.bufferedRowCount, statement.statementCount));
+                new StatementReport.End(error, statement.isTransactional ? statement.bufferedRowCount : statement.resultRowCount, statement.statementCount));
     }
 
     /** The actor stays that of the first details, although the statement may be {@code SET ROLE}. */

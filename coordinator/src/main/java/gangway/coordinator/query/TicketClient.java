@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
@@ -291,6 +293,8 @@ final class TicketClient {
         session.getTransaction().recordRead(handle.getReadSet());
         Cancellation cancellation = session.getCancellation();
         SessionMemory.Allocation allocation = session.getMemory().openAllocation();
+        LongConsumer onResultEnd = session.getRecorder().trackResult();
+        AtomicLong rowCount = new AtomicLong();
         return new BatchRowStream(
                 () -> {
                     // A cursor is read by later requests than the one that submitted its query.
@@ -299,6 +303,11 @@ final class TicketClient {
                     Batch batch = handle.readBatch();
                     // The page, the preview with its own decoder, and the output buffer are as large as the batch.
                     allocation.resize(batch == null ? 0 : 4 * BatchSizes.estimateValueBytes(batch));
+                    if (batch == null) {
+                        onResultEnd.accept(rowCount.get());
+                    } else {
+                        rowCount.addAndGet(batch.rowCount());
+                    }
                     return batch;
                 },
                 handle::openPreview,
