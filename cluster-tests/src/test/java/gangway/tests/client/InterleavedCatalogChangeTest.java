@@ -30,7 +30,8 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
             CREATE SCHEMA #s; CREATE SCHEMA #empty;
             CREATE TABLE #s.t (id int, obsolete int, debit int, credit int) DISTRIBUTED BY (id);
             ALTER TABLE #s.t DROP COLUMN obsolete;
-            CREATE VIEW #s.a AS SELECT id FROM #s.t; CREATE VIEW #s.b AS SELECT 2 AS id""";
+            CREATE VIEW #s.a AS SELECT id FROM #s.t; CREATE VIEW #s.b AS SELECT 2 AS id;
+            CREATE FUNCTION #f(x int DEFAULT 1) RETURNS int RETURN x; CREATE MATERIALIZED VIEW #m AS SELECT #f() AS id""";
 
     /** The statements of one group use the same objects. */
     private static final List<List<String>> STATEMENT_GROUPS = List.of(
@@ -70,7 +71,17 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
                     "GRANT SELECT ON ALL TABLES IN SCHEMA #s TO #hr",
                     "ALTER SCHEMA #s RENAME TO #renamed",
                     "DROP SCHEMA #s CASCADE",
-                    "DROP SCHEMA #empty; CREATE SCHEMA #empty AUTHORIZATION #hr"));
+                    "DROP SCHEMA #empty; CREATE SCHEMA #empty AUTHORIZATION #hr"),
+            List.of(
+                    "CREATE OR REPLACE FUNCTION #f(x int DEFAULT 2) RETURNS int RETURN x",
+                    "CREATE OR REPLACE FUNCTION #f(x int DEFAULT 1) RETURNS int STRICT RETURN x",
+                    "ALTER FUNCTION #f(int) RENAME TO #g",
+                    "DROP FUNCTION #f CASCADE",
+                    "CREATE VIEW #s.v AS SELECT #f() AS id",
+                    "CREATE VIEW #s.w AS TABLE #m",
+                    "ALTER MATERIALIZED VIEW #m RENAME TO #n",
+                    "REFRESH MATERIALIZED VIEW #m WITH NO DATA",
+                    "DROP MATERIALIZED VIEW #m"));
 
     private int runCount;
 

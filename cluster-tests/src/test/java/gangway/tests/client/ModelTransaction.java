@@ -124,14 +124,11 @@ final class ModelTransaction {
         return 1;
     }
 
-    /** Adds an upsert that may be buffered, and so may replace a row that is committed after it. */
+    /** Adds an upsert. Even a buffered one conflicts as if it had run at once. */
     void replaceRow(String name, Row row) {
-        Object id = useTable(name);
-        TableState before = getBase().findTable(id);
-        steps.add(new Step(
-                database -> database.changeRows(id, other -> other.key == row.key, List.of(row)),
-                () -> true,
-                () -> isUnchanged(id, before)));
+        if (changeRows(name, other -> other.key == row.key, _ -> row) == 0) {
+            insertIfAbsent(name, row);
+        }
     }
 
     void createTable(String name, List<Row> rows) {

@@ -105,6 +105,23 @@ final class OpenTransactionTest extends ClientTestBase {
         assertConflict("DROP TABLE # PURGE", otherSql);
     }
 
+    @Test
+    void doesNotConflictWithItsOwnChanges() throws SQLException {
+        execute(client, "CREATE SCHEMA #", "CREATE TABLE #.t (id int)", "DROP TABLE #.t", "CREATE VIEW #.v AS SELECT 1 AS id");
+        execute(
+                client,
+                "BEGIN",
+                "ALTER SCHEMA # RENAME TO #_new",
+                "UNDROP TABLE #_new.t",
+                "CREATE OR REPLACE VIEW #_new.v AS TABLE #_new.t",
+                "ALTER VIEW #_new.v RENAME TO w",
+                "DROP TABLE #_new.t CASCADE",
+                "DROP TABLE #_new.t PURGE",
+                "COMMIT");
+
+        client.assertError("42P01", "UNDROP TABLE %s_new.t".formatted(name));
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',

@@ -124,17 +124,16 @@ final class PreconditionChecker {
         }
     }
 
-    /** It compares with the committed history, which the transaction's own changes reach only at its end. */
     private boolean isDropUnchanged(CatalogChange.RequireDroppedTable required) {
-        TableHistory history = draft.history.tables.get(required.tableId());
-        if (history == null) {
-            return draft.tables.get(required.tableId()) == null;
+        if (draft.tables.get(required.tableId()) != null) {
+            return false;
         }
-        TableHistory.Drop drop = history.drop();
-        return drop != null
-                && drop.timeMicros() == required.dropMicros()
-                && drop.name().equals(required.name())
-                && history.owner().equals(required.owner());
+        TableHistoryDraft history = draft.history.findTable(required.tableId());
+        return history == null
+                || (history.drop != null
+                        && history.drop.timeMicros() == required.dropMicros()
+                        && history.drop.name().equals(required.name())
+                        && history.owner.equals(required.owner()));
     }
 
     private boolean isLoginValid(CatalogChange.RequireLogin login) {

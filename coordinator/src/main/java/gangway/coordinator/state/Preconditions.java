@@ -297,11 +297,11 @@ public final class Preconditions {
         }
     }
 
-    /** Skips a table that no committed transaction has dropped. */
+    /** Skips a table that is not dropped, or that the transaction has dropped. */
     private void requireDroppedTable(long tableId) {
-        TableHistory history = committed.history().tables().get(tableId);
+        TableHistory history = catalog.history().tables().get(tableId);
         TableHistory.Drop drop = history == null ? null : history.drop();
-        if (isVersion2Active && history != null && drop != null) {
+        if (isVersion2Active && history != null && drop != null && drop.timeMicros() <= committed.history().clock().timeMicros()) {
             preconditions.add(
                     new CatalogChange.RequireDroppedTable(tableId, drop.timeMicros(), drop.name(), history.owner()));
         }
